@@ -6,6 +6,6 @@
 
 **Fix.** Such reads keep their version, and the marks wait for them for a minute during an upgrade. A message that was never converted for its reader is a gap, and no failure.
 
-**Test.** `TestAnOwedReadKeepsTheVersionThatMadeIt`. The tester's script was not run again.
+**Test.** `TestAnOwedReadKeepsTheVersionThatMadeIt`. The tester's script then passed, in its one run.
 
 **Cost.** Hosts keep their logs for up to a minute longer.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/selftest/known"
 	"instep/internal/trace/verify"
 )
 
@@ -58,6 +59,29 @@ func TestTheEventThatBrokeAnInvariantIsNamed(t *testing.T) {
 			r.requireCulprit(r.run(r.recording(), opts), node, value)
 		}
 	}
+}
+
+func TestAnInvariantThatALostDiskBreaksIsLaidOnItsNode(t *testing.T) {
+	t.Parallel()
+	r, _, k, _ := losing(t, "wipe")
+	for _, roundBytes := range []int{200, 500, 1000, 2000} {
+		opts := asking(`n[3] < 30 \/ n[2] > 25`)
+		opts.RoundBytes = roundBytes
+		if got := r.run(k.beside(r), opts); got.FirstBad == nil || got.FirstBad.Node != 1 {
+			t.Errorf("with rounds of %d bytes: %v", roundBytes, got)
+		}
+	}
+}
+
+// No log differs from that of a power cut at the moment at which the old disk was copied.
+func TestAnOldDiskThatNoCopyGoesBeyondIsNoPass(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "rollback-alone-rebooted")
+	var wrong error
+	if got := r.run(r.recording(), defaults); got.Result == verify.Pass {
+		wrong = fmt.Errorf("200 ms of flushed writes are gone: %v", got)
+	}
+	known.Issue(t, "an-old-disk-looks-like-a-power-cut", wrong)
 }
 
 func TestAHostThatStaysDownLeavesTheInvariantsOn(t *testing.T) {

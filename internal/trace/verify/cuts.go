@@ -236,6 +236,10 @@ func (g *group) admits(c *cut, text string) bool {
 		g.suspect(c.nodes[at])
 		return false
 	}
+	// The search for the event cannot follow a node from one disk to another, so this stands if one has changed.
+	if at := slices.IndexFunc(c.nodes, func(n *node) bool { return n.hasForgotten && n == g.nodes[n.index] }); at >= 0 {
+		g.mover = g.nodes[at]
+	}
 	g.mover.failure = c.failure(b, g.mover)
 	g.broken = &broken{text, c.nodes}
 	return false
