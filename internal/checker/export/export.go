@@ -7,6 +7,7 @@
 package export
 
 import (
+	_ "embed"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,6 +23,11 @@ import (
 // tlcModules are the standard modules that TLC brings itself.
 var tlcModules = []string{"Naturals", "Integers", "Sequences", "FiniteSets", "TLC"}
 
+// exactModule defines exactOps.
+//
+//go:embed InstepExact.tla
+var exactModule string
+
 // Name is the name of the module that Write makes for d.
 func Name(d *ir.Design) string { return d.Name + "_tlc" }
 
@@ -36,6 +42,9 @@ func Write(d *ir.Design, dir string) ([]string, error) {
 	files := []ir.Source{{Name: Name(d) + ".tla", Text: module}, {Name: Name(d) + ".cfg", Text: config}}
 	if w.usesInstep {
 		files = withStandard(files, "Instep")
+	}
+	if w.usesExact {
+		files = append(files, ir.Source{Name: "InstepExact.tla", Text: exactModule})
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -82,6 +91,7 @@ type writer struct {
 	constants   []string // the keys of modelValues, in order of first use
 	init, next  string
 	usesInstep  bool
+	usesExact   bool
 }
 
 // topDef is a definition at the top level of the module.
@@ -151,6 +161,16 @@ func (w *writer) design() (module, config string) {
 	list("PROPERTY", m.Properties...)
 	list("CONSTRAINT", m.Constraints...)
 	list("ACTION_CONSTRAINT", m.ActionConstraints...)
+	if len(m.Postconditions) > 0 {
+		// TLC takes only one.
+		var all []block
+		for _, p := range m.Postconditions {
+			all = append(all, block{w.expr(p.Expr, nil)})
+		}
+		name := w.global("Postcondition")
+		w.define(name, conjunction(all...))
+		fmt.Fprintf(&cfg, "POSTCONDITION %s\n", name)
+	}
 	if m.Symmetry != nil {
 		// TLC drops a symmetry whose definition has as many operands as it has permutations, so this one has none.
 		permutations := w.formula("Permuted", m.Symmetry)
@@ -168,6 +188,9 @@ func (w *writer) design() (module, config string) {
 	fmt.Fprintf(&head, "EXTENDS %s\n\n", strings.Join(tlcModules, ", "))
 	if w.usesInstep {
 		head.WriteString("Std == INSTANCE Instep\n\n")
+	}
+	if w.usesExact {
+		head.WriteString("Exact == INSTANCE InstepExact\n\n")
 	}
 	for _, c := range w.constants {
 		fmt.Fprintf(&head, "CONSTANT %s\n", w.modelValues[c])

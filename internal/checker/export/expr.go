@@ -66,12 +66,17 @@ var named = map[ir.Op]string{
 }
 
 var instepOps = map[ir.Op]string{
-	ir.OpIsInt: "IsInt", ir.OpToInt: "ToInt", ir.OpFromInt: "FromInt", ir.OpAddFits: "AddFits", ir.OpSize: "Size",
-	ir.OpRemove: "Remove", ir.OpRemoveAll: "RemoveAll", ir.OpBucket: "Bucket", ir.OpExpect: "Expect", ir.OpNewLog: "NewLog",
+	ir.OpFromInt: "FromInt", ir.OpSize: "Size",
+	ir.OpRemove: "Remove", ir.OpRemoveAll: "RemoveAll", ir.OpExpect: "Expect", ir.OpNewLog: "NewLog",
 	ir.OpLogBase: "LogBase", ir.OpLogLast: "LogLast", ir.OpLogAt: "LogAt", ir.OpLogSlice: "LogSlice",
 	ir.OpLogAppend: "LogAppend", ir.OpLogConcat: "LogConcat", ir.OpLogTruncate: "LogTruncate",
-	ir.OpLogDrop: "LogDrop", ir.OpFlushed: "Flushed", ir.OpFingerprint: "Fingerprint", ir.OpInOrder: "InOrder",
-	ir.OpClusterSlot: "ClusterSlot",
+	ir.OpLogDrop: "LogDrop", ir.OpFlushed: "Flushed", ir.OpInOrder: "InOrder",
+}
+
+// exactOps are the operators whose definitions in Instep are stand-ins, with which TLC would check another model.
+var exactOps = map[ir.Op]string{
+	ir.OpIsInt: "IsInt", ir.OpToInt: "ToInt", ir.OpAddFits: "AddFits",
+	ir.OpBucket: "Bucket", ir.OpFingerprint: "Fingerprint", ir.OpClusterSlot: "ClusterSlot",
 }
 
 func (w *writer) exprs(list []*ir.Expr, s *scope) []string {
@@ -114,6 +119,10 @@ func (w *writer) expr(e *ir.Expr, s *scope) string {
 	if name, ok := instepOps[e.Op]; ok {
 		w.usesInstep = true
 		return applied("Std!"+name, args)
+	}
+	if name, ok := exactOps[e.Op]; ok {
+		w.usesExact = true
+		return applied("Exact!"+name, args)
 	}
 	return w.structure(e, args, s)
 }

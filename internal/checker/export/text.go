@@ -59,7 +59,7 @@ const reserved = `ACTION ASSUME ASSUMPTION AXIOM BOOLEAN BY CASE CHOOSE CONSTANT
 	OMITTED ONLY OTHER PICK PROOF PROPOSITION PROVE QED RECURSIVE STATE STRING SUBSET SUFFICES TAKE TEMPORAL THEN
 	THEOREM TRUE UNCHANGED UNION USE VARIABLE VARIABLES WITH WITNESS
 	Nat Int Seq Len Append Head Tail SubSeq SelectSeq Cardinality IsFiniteSet Print PrintT Assert JavaTime
-	TLCGet TLCSet Permutations SortSeq RandomElement Any ToString TLCEval Std`
+	TLCGet TLCSet Permutations SortSeq RandomElement Any ToString TLCEval Std Exact`
 
 var (
 	notInName = regexp.MustCompile(`[^A-Za-z0-9_]+`)
