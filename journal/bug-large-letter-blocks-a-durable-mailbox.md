@@ -9,3 +9,6 @@
 **Test.** `TestAMessageThatMustArriveAndCannotFailsItsStep` in `runtime/node`, and `TestACouriersLinkIsMarkedAsResent` in `compile/build`.
 
 **Cost.** The letter stays in the outbox, so the node fails again at each start.
+
+**Open.** The size is tested when the courier sends the letter, which is after the step that stored it. No fix for that was tried, for lack of time.
+`TestALetterThatIsTooLargeDoesNotStayInTheOutbox` in `e2e` is expected to fail.
