@@ -1,6 +1,6 @@
 # A `@durable` comment that belongs to no declaration is ignored
 
-**Found by** a review of how marks are read (by a model). With a blank line after the comment, or with the comment on the line below, the design builds and the variable is lost at a restart.
+**Found by** a model. With a blank line after the comment, or with the comment on the line below, the design builds and the variable is lost at a restart.
 
 **Cause.** A mark counts only directly above a declaration or on its line. The refusal of a misplaced mark looks only at the comments that a variable has.
 

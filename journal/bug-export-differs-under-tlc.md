@@ -9,4 +9,4 @@ A refusal at export was passed over: it would also refuse models that name `Clus
 
 **Test.** `TestTLCGetsTheCheckersAnswerOrStops` in `checker/export`. Without `INSTEP_TLC_JAR` it only reads the files.
 
-**Cost.** TLC stops on a model that evaluates `ClusterSlot`, cuts a function into several buckets, or reads an integer of over 32 bits. `InOrder` still follows TLC's order of strings, as `CHOOSE` does.
+**Cost.** TLC stops on a model that evaluates `ClusterSlot`, cuts a function into several buckets, or reads an integer of over 32 bits. The store's `commands.cfg` is one. `InOrder` still follows TLC's order of strings, as `CHOOSE` does.
