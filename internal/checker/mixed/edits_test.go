@@ -153,3 +153,13 @@ func TestTheTestsForANewStringAreOneEdit(t *testing.T) {
 	requireVerdict(t, old, with(`{"pay"}`, `r.body.op = "tip"`), explore.Incomplete, `the tests for "tip"`)
 	requireVerdict(t, old, with(`{"pay", "tip"}`, `r.body.op = "pay"`), explore.Incomplete, "because of mirror.tla")
 }
+
+func TestInMixedModelIsTrueInAnInstance(t *testing.T) {
+	t.Parallel()
+	bold := []string{
+		"Max(a, b) ==", "Sends(n) == TRUE  INSTANCE Mixing  INSTANCE Caution  Max(a, b) ==",
+		"with (n \\in Amounts) {", "with (n \\in Amounts) { await Sends(n);", "{0, 1, 2, 3}", "{0, 1, 2, 3, 1000}  Sends <- Wary",
+	}
+	dearer := []string{`Max(Floor, n \div Den)`, `Max(Floor, n \div Den) + (IF n = 1000 THEN 1 ELSE 0)`}
+	requireVerdict(t, bank(t, bold), bank(t, dearer, bold), explore.Incomplete, "bank.tla")
+}

@@ -1,0 +1,4 @@
+---- MODULE Caution ----
+EXTENDS Integers, Mixing
+Wary(n) == ~InMixedModel \/ n < 1000
+====

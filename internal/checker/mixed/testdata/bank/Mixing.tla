@@ -1,0 +1,4 @@
+---- MODULE Mixing ----
+CONSTANT Den
+InMixedModel == FALSE
+====
