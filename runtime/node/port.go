@@ -22,6 +22,7 @@ type portEnd struct {
 	requests queue[port.Request]
 	served   uint64 // requests that have left that queue
 	closings queue[closing]
+	leavers  []closing     // connections that closed while that queue may have had their requests
 	prepared *preparations // nil unless another thread may prepare batches
 	sighted  sighted
 
@@ -36,6 +37,7 @@ type connection struct {
 	requests queue[port.Request]
 	watched  bool // none has been read since the node's watch began
 	stuck    bool // its closing may be read ahead of them
+	gone     bool // it has closed
 }
 
 type closing struct {
@@ -73,6 +75,9 @@ func (n *Node) Submit(res int, requests []port.Request, closed []int64) {
 		if r.closings.len() < maxClosings {
 			r.closings.push(closing{conn: conn, after: r.served + uint64(r.requests.len())})
 		}
+	}
+	if len(closed) > 0 {
+		r.noteGone(closed)
 	}
 	n.arrivals++
 	n.Notify(res)
@@ -169,6 +174,7 @@ func (p *portEnd) separate() {
 		p.requests.pop()
 		p.served++
 	}
+	p.markGone()
 }
 
 // consumeOutOfOrder makes final the read of a closing or of a separated request, which raised taken.
@@ -217,14 +223,4 @@ func (p *portEnd) unreadRequests() int {
 		count += c.requests.len()
 	}
 	return count
-}
-
-// UnreadBytes is the port.Size of the requests of a port that no step has read.
-func (n *Node) UnreadBytes(res int) int {
-	p := &n.resources[res]
-	bytes := port.Size(p.requests.items[p.requests.head:])
-	for _, c := range p.turns {
-		bytes += port.Size(c.requests.items[c.requests.head:])
-	}
-	return bytes
 }
