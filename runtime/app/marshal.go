@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -84,13 +86,44 @@ func mendTarget(v reflect.Value, isOurs bool) error {
 
 func mendFields(v reflect.Value, isOurs bool) error {
 	for field, value := range v.Fields() {
-		if (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" {
+		if isWritten(field, value) {
 			if err := mend(value, isOurs); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isWritten reports whether json.Marshal looks into a field. One that it omits for being zero must stay zero.
+func isWritten(field reflect.StructField, value reflect.Value) bool {
+	tag := field.Tag.Get("json")
+	if tag == "-" || !field.IsExported() && !field.Anonymous {
+		return false
+	}
+	name, options, _ := strings.Cut(tag, ",")
+	isInlined := field.Anonymous && name == "" && reflect.Indirect(value).Kind() == reflect.Struct
+	return isInlined || !slices.Contains(strings.Split(options, ","), "omitzero") || !isZero(value)
+}
+
+type zeroer interface{ IsZero() bool }
+
+// isZero is the test of the option omitzero.
+func isZero(v reflect.Value) bool {
+	method := reflect.TypeFor[zeroer]()
+	switch {
+	case !v.CanInterface():
+	case v.Type().Implements(method):
+		if v.Kind() == reflect.Interface {
+			v = v.Elem()
+		}
+		return !v.IsValid() || v.Kind() == reflect.Pointer && v.IsNil() || v.Interface().(zeroer).IsZero()
+	case reflect.PointerTo(v.Type()).Implements(method):
+		pointer := reflect.New(v.Type())
+		pointer.Elem().Set(v)
+		return isZero(pointer)
+	}
+	return v.IsZero()
 }
 
 func mendEntries(v reflect.Value, isOurs bool) error {

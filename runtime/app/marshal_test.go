@@ -40,3 +40,37 @@ func TestAStringThatIsNotUTF8IsRefused(t *testing.T) {
 		}
 	}
 }
+
+// byValue and byPointer say for themselves when they are zero.
+type (
+	byValue   struct{ Items, Spare []int }
+	byPointer byValue
+)
+
+func (b byValue) IsZero() bool    { return b.Items == nil }
+func (b *byPointer) IsZero() bool { return b.Items == nil }
+
+func TestAnOmittedFieldStaysOmittedWhateverAStringHolds(t *testing.T) {
+	type request struct {
+		labels  `json:",omitzero"` // its fields are the request's own, so the option has no effect
+		Key     string
+		List    []int          `json:",omitzero"`
+		Map     map[string]int `json:"map,omitempty,omitzero"`
+		Record  labels         `json:",omitzero"`
+		Array   [1][]int       `json:",omitzero"`
+		Empty   []int          `json:",omitempty"`
+		Value   byValue        `json:",omitzero"`
+		Pointer byPointer      `json:",omitzero"`
+		Nil     *byValue       `json:",omitzero"`
+		Any     zeroer         `json:",omitzero"`
+		Kept    byValue        `json:",omitzero"`
+		Named   []int          `json:"omitzero"`
+	}
+	for _, key := range []string{"paid", "annulled", "\ufffd"} {
+		spare := byValue{Spare: []int{1}}
+		text, err := marshal(request{Key: key, Value: spare, Pointer: byPointer(spare), Any: (*byValue)(nil), Kept: byValue{Items: []int{1}}})
+		if want := `{"Tags":[],"Key":"` + key + `","Kept":{"Items":[1],"Spare":[]},"omitzero":[]}`; string(text) != want {
+			t.Errorf("got %s, %v", text, err)
+		}
+	}
+}
