@@ -32,13 +32,19 @@ func TestReadingItsOwnFullLaneLetsAStepSendOnIt(t *testing.T) {
 }
 
 func TestAMessageThatMustArriveAndCannotFailsItsStep(t *testing.T) {
-	for name, change := range map[string]func(*node.Design){
-		"reliable": func(d *node.Design) { d.Schema.Resources[nodetest.Net].Kind = node.KindReliable },
-		"resent":   func(d *node.Design) { d.Settings[nodetest.Net].Resent = true },
+	reliable := func(d *node.Design) { d.Schema.Resources[nodetest.Net].Kind = node.KindReliable }
+	resent := func(d *node.Design) { d.Settings[nodetest.Net].Resent = true }
+	for name, c := range map[string]struct {
+		change func(*node.Design)
+		to     int
+	}{
+		"reliable, to itself":  {reliable, 0},
+		"reliable, to another": {reliable, 1},
+		"resent, to another":   {resent, 1},
 	} {
-		r, _ := scriptedWith(change, 1, func(tx *node.Tx) bool {
+		r, _ := scriptedWith(c.change, 1, func(tx *node.Tx) bool {
 			tx.Compose(append(tx.Body(), make([]byte, wire.MaxMessage+1)...))
-			tx.Send(nodetest.Net, node.Held, 1)
+			tx.Send(nodetest.Net, node.Held, c.to)
 			return true
 		})
 		if err := r.Run(0); err == nil || !strings.Contains(err.Error(), "over the limit of 64 MiB") {
