@@ -20,6 +20,7 @@ func (f *Folder) runsElsewhere(host int) bool {
 }
 
 // runsUnlocked is runsElsewhere for a folder of an earlier release, whose hosts do not lock their witnesses.
+// It sees only that something listens at the host's address.
 func (f *Folder) runsUnlocked(ctx context.Context, host int) bool {
 	if f.Running(host) || !exists(f.Witness(host)) || !exists(f.Binary()) {
 		return false
@@ -70,8 +71,15 @@ func (f *Folder) RequireDown(ctx context.Context) error {
 func (f *Folder) firstElsewhere(ctx context.Context, hosts []int) (int, error) {
 	// A host of this folder that is starting or dying may look like that for a moment.
 	const looks, pause = 20, 50 * time.Millisecond
+	foreign := map[int]bool{} // each listener is asked once, since a silent one takes long
+	isForeign := func(host int) bool {
+		if _, asked := foreign[host]; !asked {
+			foreign[host] = f.admin.IsForeign(ctx, host)
+		}
+		return foreign[host]
+	}
 	for look := 1; ; look++ {
-		i := slices.IndexFunc(hosts, func(host int) bool { return f.runsElsewhere(host) || f.runsUnlocked(ctx, host) })
+		i := slices.IndexFunc(hosts, func(host int) bool { return f.runsElsewhere(host) || f.runsUnlocked(ctx, host) && !isForeign(host) })
 		if i < 0 {
 			return -1, nil
 		} else if look == looks {

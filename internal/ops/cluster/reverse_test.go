@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 	"testing"
 
 	"instep/internal/compile/build"
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/model/project"
@@ -165,6 +168,29 @@ func TestACopyOfAnEarlierReleasesFolderLeavesItsHostsAlone(t *testing.T) {
 	}
 	noError(t, live.Close())
 	p.change(purseDesign(t, inCents), false, "")
+}
+
+func TestAnotherClusterOnAnEarlierReleasesPortsIsNotTakenForIt(t *testing.T) {
+	p := newPurse(t)
+	must(p.Down(t.Context()))
+	age(t, p.Binary(), p.DesignDir())
+	for id, runs := range map[string]bool{p.ID: true, "another": false} {
+		guard := admin.Guard(&deploy.Cluster{ID: id}, 0, nil, http.NotFoundHandler())
+		server := &httptest.Server{Listener: must(net.Listen("tcp", p.Hosts[0].Admin)), Config: &http.Server{
+			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Header.Get("Authorization") != "" {
+					t.Error("the listener was sent the token")
+				}
+				guard.ServeHTTP(w, r)
+			})}}
+		server.Start()
+		for _, err := range []error{p.RequireDown(t.Context()), p.requireOwnHosts(t.Context())} {
+			if (err != nil) != runs {
+				t.Errorf("with a host of cluster %s: %v", id, err)
+			}
+		}
+		server.Close()
+	}
 }
 
 func TestUpJustAfterAMoveStartsTheHostsAgain(t *testing.T) {
