@@ -8,4 +8,4 @@
 
 **Test.** `TestWhatAChannelCannotCarryIsRefused` in `compile/build`, which also has uses that are right. The tester's control runs a design that writes its input, so its set-up no longer passes.
 
-**Cost.** None. It cannot see that one node of a kind answers for another of the same kind.
+**Cost.** None. One node that answers for another of the same kind is [a bug of its own](bug-a-node-answers-another-nodes-client.md).

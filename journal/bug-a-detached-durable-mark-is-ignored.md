@@ -1,9 +1,16 @@
-# A `@durable` comment that belongs to no declaration is ignored
+# A `@durable` comment that belonged to no declaration was ignored
 
-**Found by** a model. With a blank line after the comment, or with the comment on the line below, the design builds and the variable is lost at a restart.
+**Found by** a model. With a blank line after the comment, or with the comment on the line below, the design built and the variable was lost at a restart.
 
-**Cause.** A mark counts only directly above a declaration or on its line. The refusal of a misplaced mark looks only at the comments that a variable has.
+**Cause.** The lexer dropped each comment that no declaration took, and the refusal of a misplaced mark looked only at those that a variable had.
+The same went for the other marks, and for one on a label, a process, a constant, a `ref` parameter or a resource.
 
-**Open.** No fix was tried, for lack of time. The parser would have to report the marks that no declaration took.
+**Fix.** The lexer keeps every comment, and the parser lists each mark with what took it. `check` and `build` refuse one that no variable took, at its line.
+`build` refuses `@durable`, `@lazy` and `@status` on a resource. A `@type` on a definition or outside the algorithm is left alone, since other tools read those.
+A cluster's own copy of its design is loaded without these refusals.
 
-**Test.** `TestADurableMarkOnNoDeclarationIsRefused` in `compile/build` is expected to fail.
+**Test.** `testdata/errors/marks.txt` and `TestOnlyVettingRefusesTextThatIsIgnored` in `front/lower`, and `TestADurableMarkThatWouldBeIgnoredIsRefused` in `compile/build`.
+
+**What failed.** The first version decided line by line whether a mark leads its comment. A `@type` without its semicolon swallows the next line, so it now asks the declaration.
+
+**Cost.** Prose in which a line begins with a mark needs backquotes. None of the modules in this repository or the corpus has any.

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,11 +52,10 @@ func Infer(design *ir.Design, l *layout.Layout, rules ...*ir.Def) (*Program, err
 	for _, r := range l.Roles {
 		c.declareRole(r)
 	}
+	nodes := func(r *layout.Role) int { return len(c.Roles[slices.Index(l.Roles, r)].Nodes) }
 	if len(c.errs) > 0 {
 		return nil, c.errs
-	} else if err := l.CheckEnds(func(r *layout.Role) int { return len(c.Roles[slices.Index(l.Roles, r)].Nodes) }); err != nil {
-		return nil, err
-	} else if err := l.CheckChannels(); err != nil {
+	} else if err := cmp.Or(l.CheckEnds(nodes), l.CheckChannels(design, nodes), l.CheckMarks()); err != nil {
 		return nil, err
 	}
 	for pass := 0; pass == 0 || c.grew; pass++ {

@@ -148,7 +148,7 @@ func (a *algorithm) expand(stmts []*syntax.Stmt, procedure *syntax.Routine) *bod
 
 func (a *algorithm) newVariable(d *syntax.VarDecl, owner *ir.Process, perSelf bool) *declared {
 	return &declared{decl: d, variable: &variable{Var: &ir.Var{
-		Name: d.Name.Text, Short: d.Name.Text, Pos: d.Name.Pos, Marks: a.l.variableMarks(d.Name, d.Notes),
+		Name: d.Name.Text, Short: d.Name.Text, Pos: d.Name.Pos, Marks: a.l.marks(d.Name, d.Notes),
 		Process: owner, PerSelf: perSelf, InitIn: d.Choice,
 	}}}
 }

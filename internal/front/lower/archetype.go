@@ -76,6 +76,7 @@ func (a *algorithm) bindParam(p *process, param *syntax.VarDecl, arg syntax.Arg,
 		case nil:
 		case *variable:
 			at = place{variable: global}
+			a.l.vetReference(param.Name, global.Var)
 		default:
 			a.l.errorf(name.Pos, "`%s` is not a global variable, so it cannot be passed by `ref`", name.Text)
 		}

@@ -64,6 +64,9 @@ func (l *lowerer) parseModule(path string, text []byte, standard bool) *file {
 func (l *lowerer) parse(path string, text []byte, standard bool) *file {
 	m, err := syntax.ParseModule(path, text)
 	l.parsed(err)
+	if l.opts.Vet {
+		l.vetMarks(m.Marks)
+	}
 	return &file{m, standard}
 }
 

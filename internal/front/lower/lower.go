@@ -111,16 +111,17 @@ type lowerer struct {
 	root     *module
 	main     *algorithm // the algorithm that the design runs, if any
 
-	modules     []*module
-	open        []*syntax.Module // the modules being elaborated
-	lowering    []*definition    // the definitions being lowered
-	reads       map[*ir.Def]varSet
-	topLevel    map[*ir.Def]bool         // the lowered definitions that are not in a LET
-	standIns    map[*ir.Def]bool         // what an instance substitutes for its variables
-	unsupported map[*ir.Expr]*diag.Error // errors, if anything evaluates these
-	overrides   map[nameID]*definition   // what the configuration puts in the place of names
-	redefined   map[nameID]meaning       // and in the place of definitions
-	ruledOut    []string                 // the names in Options.Never that disabled a branch
+	modules      []*module
+	open         []*syntax.Module // the modules being elaborated
+	lowering     []*definition    // the definitions being lowered
+	reads        map[*ir.Def]varSet
+	topLevel     map[*ir.Def]bool         // the lowered definitions that are not in a LET
+	standIns     map[*ir.Def]bool         // what an instance substitutes for its variables
+	unsupported  map[*ir.Expr]*diag.Error // errors, if anything evaluates these
+	overrides    map[nameID]*definition   // what the configuration puts in the place of names
+	redefined    map[nameID]meaning       // and in the place of definitions
+	ruledOut     []string                 // the names in Options.Never that disabled a branch
+	onReferences []syntax.Mark            // the marks that only ref parameters have taken, if vetting
 
 	errs         diag.List
 	nodes, depth int

@@ -3,7 +3,6 @@ package lower
 import (
 	"iter"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -209,35 +208,4 @@ func advise(err mistake, name string, candidates iter.Seq[string]) {
 	if text := advice(name, candidates); text != "" {
 		err.Notef(diag.Pos{}, "%s", text)
 	}
-}
-
-// marks reads a declaration's annotations. A near miss is an error, because a
-// misspelt @durable would lose data silently; other words are left to other tools.
-func (l *lowerer) marks(name syntax.Name, notes syntax.Notes) ir.Marks {
-	m := ir.Marks{Doc: notes.Doc, Type: notes.Type}
-	if m.Type != "" {
-		m.TypePos = name.Pos
-	}
-	known := map[string]*bool{"durable": &m.Durable, "lazy": &m.Lazy, "ghost": &m.Ghost, "status": &m.Status}
-	for _, mark := range notes.Marks {
-		if flag := known[mark]; flag != nil {
-			*flag = true
-		} else if best := nearest(mark, maps.Keys(known)); best != "" {
-			l.errorf(name.Pos, "`%s` has the unknown mark @%s", name.Text, mark).Notef(diag.Pos{}, "did you mean @%s?", best)
-		}
-	}
-	return m
-}
-
-// strayMark finds a mark that keeps data, unless it is in backquotes.
-var strayMark = regexp.MustCompile("(?:^|[^`\\w])@(durable|lazy)\\b")
-
-// variableMarks is marks for a variable. To pass over a mark that is out of place would lose its data silently.
-func (l *lowerer) variableMarks(name syntax.Name, notes syntax.Notes) ir.Marks {
-	m := l.marks(name, notes)
-	if found := strayMark.FindStringSubmatch(m.Doc + " " + m.Type); l.opts.Vet && found != nil && !m.Durable && !m.Lazy {
-		l.errorf(name.Pos, "the comment on `%s` has @%s where it does not count", name.Text, found[1]).
-			Notef(diag.Pos{}, "start the comment with the mark and a space, or put it in backquotes if it is only mentioned")
-	}
-	return m
 }

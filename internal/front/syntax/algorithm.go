@@ -42,10 +42,12 @@ func parseAlgorithm(file, src string) (a *Algorithm, err error) {
 	}
 	if err := run(file, src, start, func(p *parser) {
 		a = p.algorithm()
+		a.Marks = p.finishNotes(-1)
 		p.refuseLeftover(a)
 	}); err != nil {
 		return nil, err
 	}
+	a.start = start
 	a.Options, a.Unsupported = parseOptions(file, src)
 	return a, nil
 }
@@ -146,11 +148,14 @@ func (p *parser) atVariable() bool {
 
 // Variables = [("variable" | "variables") VarDecl {("," | ";") VarDecl} [";" | ","]]
 func (p *parser) variables() (vars []*VarDecl) {
+	if p.is("variable", "variables") {
+		defer p.noteVariableList(p.at)
+	}
 	for from := p.at; p.accept("variable", "variables"); from = p.at {
 		for more := true; more; more = p.accept(",", ";") && p.atVariable() {
 			at := p.at
 			v := p.varDecl()
-			p.note(&v.Notes, from, at)
+			p.note(&v.Notes, OnVariable, from, at)
 			vars = append(vars, v)
 			from = p.at + 1
 		}
@@ -190,10 +195,11 @@ func (p *parser) routine() *Routine {
 	from := p.at
 	kind := p.next().text
 	r := &Routine{Name: p.name()}
-	p.note(&r.Notes, from, from)
+	p.note(&r.Notes, OnNothing, from, from)
 	p.expect("(")
 	r.Params = listUntil(p, ")", func() *VarDecl {
 		at, ref := p.at, p.acceptRef()
+		name := p.at
 		v := p.varDecl()
 		if v.Init != nil && (v.Choice || ref || kind != "procedure") {
 			p.failAt(v.Name.Pos, "only a procedure's value parameter can have an initial value, given with `=`")
@@ -202,7 +208,7 @@ func (p *parser) routine() *Routine {
 		if ref {
 			v.Depth = p.holes()
 		}
-		p.note(&v.Notes, at, at)
+		p.note(&v.Notes, parameterBearer(kind, ref), at, name)
 		return v
 	})
 	p.accept(";")
@@ -217,6 +223,17 @@ func (p *parser) routine() *Routine {
 		r.Body = p.body(kind)
 	}
 	return r
+}
+
+// parameterBearer says what a parameter of a kind of routine is to its comments.
+func parameterBearer(kind string, ref bool) Bearer {
+	switch {
+	case kind == "macro", kind == "procedure" && ref:
+		return OnNothing
+	case ref:
+		return OnReference
+	}
+	return OnVariable
 }
 
 // Body = Compound | "begin" Statements "end" what
@@ -236,7 +253,7 @@ func (p *parser) mappingMacro() *MappingMacro {
 	p.expect("mapping")
 	p.expect("macro")
 	m := &MappingMacro{Name: p.name()}
-	p.note(&m.Notes, from, from)
+	p.note(&m.Notes, OnNothing, from, from)
 	p.expect("{")
 	p.expect("read")
 	m.Read = p.compound()
@@ -259,7 +276,7 @@ func (p *parser) process() *Process {
 		}
 	}
 	p.expect("process")
-	p.note(&pr.Notes, from, from)
+	p.note(&pr.Notes, OnNothing, from, from)
 	parenthesised := p.accept("(")
 	pr.Name = p.name()
 	pr.Many = p.is(`\in`)

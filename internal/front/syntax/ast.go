@@ -27,6 +27,7 @@ type Module struct {
 	Extends        []Name
 	Decls          []*Decl
 	Algorithm      *Algorithm // nil if the file has none
+	Marks          []Mark     // those of the whole file, and of its algorithm
 	TranslatedSpec *Expr      // the translation's Spec, if that has fairness
 	Translated     []string   // the words in the algorithm's translation, which is skipped
 }
@@ -149,6 +150,9 @@ const (
 
 // Algorithm is a PlusCal or MPCal algorithm.
 type Algorithm struct {
+	Marks []Mark
+	start int // its offset in the file
+
 	Name    Name
 	Modular bool     // it began with --mpcal
 	Fair    bool     // --fair algorithm, or a fair main block

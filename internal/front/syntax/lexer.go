@@ -29,8 +29,8 @@ type token struct {
 	kind   tokenKind
 	text   string
 	pos    diag.Pos
-	indent int      // the column with tabs expanded, which aligns bulleted lists
-	lead   []string // the comments directly above
+	indent int        // the column with tabs expanded, which aligns bulleted lists
+	lead   []*comment // the comments directly above
 }
 
 func (t token) String() string {
@@ -55,10 +55,11 @@ type lexer struct {
 	pos             diag.Pos
 	indent          int
 	skipTranslation bool
-	translated      []string         // the words that were skipped
-	fairSpecAt      int              // the offset of a skipped definition of Spec that has fairness, or 0
-	lastLine        int              // the line of the last token
-	trailing        map[int][]string // comments that follow a token, by line
+	translated      []string           // the words that were skipped
+	fairSpecAt      int                // the offset of a skipped definition of Spec that has fairness, or 0
+	lastLine        int                // the line of the last token
+	trailing        map[int][]*comment // comments that follow a token, by line
+	comments        []*comment         // all that have been passed
 }
 
 // clean removes a byte-order mark and gives every line a plain \n ending.
@@ -67,7 +68,7 @@ func clean(src []byte) string {
 }
 
 func newLexer(file, src string, start int) *lexer {
-	l := &lexer{src: src, pos: diag.Pos{File: file, Line: 1, Col: 1}, trailing: map[int][]string{}}
+	l := &lexer{src: src, pos: diag.Pos{File: file, Line: 1, Col: 1}, trailing: map[int][]*comment{}}
 	l.advance(start)
 	return l
 }
@@ -102,7 +103,7 @@ var (
 )
 
 // skipBlank passes over spaces and comments, and returns the comments that lead to the next token.
-func (l *lexer) skipBlank() (lead []string, closed bool) {
+func (l *lexer) skipBlank() (lead []*comment, closed bool) {
 	lastComment := 0
 	for {
 		rest := l.src[l.off:]
@@ -112,11 +113,11 @@ func (l *lexer) skipBlank() (lead []string, closed bool) {
 		if line > lastComment+1 {
 			lead = nil
 		}
-		var text string
+		c := &comment{pos: l.pos, from: l.off}
 		switch {
 		case strings.HasPrefix(rest, `\*`):
-			comment, _, _ := strings.Cut(rest, "\n")
-			if l.skipTranslation && translationStart.MatchString(comment) {
+			text, _, _ := strings.Cut(rest, "\n")
+			if l.skipTranslation && translationStart.MatchString(text) {
 				if end := translationEnd.FindStringIndex(rest); end != nil {
 					if at := fairSpec.FindStringIndex(rest[:end[0]]); at != nil {
 						l.fairSpecAt = l.off + at[0]
@@ -126,20 +127,21 @@ func (l *lexer) skipBlank() (lead []string, closed bool) {
 				}
 				l.skipTranslation = false
 			}
-			text = l.advance(len(comment))[2:]
+			c.text = l.advance(len(text))[2:]
 		case strings.HasPrefix(rest, "(*"):
 			n := blockCommentLen(rest)
 			if n < 0 {
 				return nil, false
 			}
-			text = l.advance(n)[2 : n-2]
+			c.text = l.advance(n)[2 : n-2]
 		default:
 			return lead, true
 		}
+		l.comments = append(l.comments, c)
 		if line == l.lastLine {
-			l.trailing[line] = append(l.trailing[line], text)
+			l.trailing[line] = append(l.trailing[line], c)
 		} else {
-			lead = append(lead, text)
+			lead = append(lead, c)
 			lastComment = l.pos.Line
 		}
 	}

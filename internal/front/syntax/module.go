@@ -20,6 +20,11 @@ func ParseModule(file string, src []byte) (m *Module, err error) {
 	moduleErr := run(file, text, start[0], func(p *parser) {
 		p.lex.skipTranslation = algorithm != nil || algorithmErr != nil
 		m = p.module()
+		if algorithm == nil {
+			m.Marks = p.finishNotes(-1)
+		} else {
+			m.Marks = append(p.finishNotes(algorithm.start), algorithm.Marks...)
+		}
 		m.Translated = p.lex.translated
 		if at := p.lex.fairSpecAt; at > 0 {
 			// A translation that cannot be parsed is skipped like the rest of it.
@@ -112,7 +117,11 @@ func (p *parser) declarations(kind DeclKind, from int) []*Decl {
 			p.failAt(param.Name.Pos, "a variable takes no arguments")
 		}
 		d := &Decl{Kind: kind, Name: param.Name, Params: make([]Param, param.Arity)}
-		p.note(&d.Notes, from, at)
+		on := OnDefinition
+		if kind == DeclVariable {
+			on = OnVariable
+		}
+		p.note(&d.Notes, on, from, at)
 		from = p.at + 1
 		return d
 	})
@@ -162,7 +171,7 @@ func (p *parser) definitions() []*Decl {
 	} else {
 		d.Body = p.expr()
 	}
-	p.note(&d.Notes, from, at)
+	p.note(&d.Notes, OnDefinition, from, at)
 	return []*Decl{d}
 }
 

@@ -1,9 +1,7 @@
 package syntax
 
 import (
-	"regexp"
 	"slices"
-	"strings"
 
 	"instep/internal/front/diag"
 )
@@ -26,13 +24,6 @@ type parser struct {
 	errs        diag.List // the mistakes that parsing went on after
 }
 
-// noted is a declaration that still needs the comments after it on its lines.
-type noted struct {
-	notes       *Notes
-	lead        []string
-	first, last int
-}
-
 // bailout carries a syntax error up to run.
 type bailout struct{ err *diag.Error }
 
@@ -44,14 +35,6 @@ func run(file, src string, start int, parse func(*parser)) error {
 	}
 	if len(p.errs) > 0 {
 		return p.errs
-	}
-	p.peek(0) // reads the comments that follow the last token
-	for _, n := range p.noted {
-		comments := slices.Concat(n.lead, p.lex.trailing[n.first])
-		if n.last != n.first {
-			comments = append(comments, p.lex.trailing[n.last]...)
-		}
-		*n.notes = parseNotes(comments)
 	}
 	return nil
 }
@@ -141,42 +124,4 @@ func (p *parser) deeper() {
 func (p *parser) restore(depth, bullet int) {
 	p.depth = depth
 	p.bullet = bullet
-}
-
-// note gives notes the comments above the tokens from index from to index name,
-// and those that follow on the name's line and on the line of the last token read.
-func (p *parser) note(notes *Notes, from, name int) {
-	n := noted{notes: notes, first: p.toks[name].pos.Line, last: p.toks[p.at-1].pos.Line}
-	for _, t := range p.toks[from : name+1] {
-		n.lead = append(n.lead, t.lead...)
-	}
-	p.noted = append(p.noted, n)
-}
-
-var (
-	typeNote = regexp.MustCompile(`(?s)@type:(.*?)(;|$)`)
-	markNote = regexp.MustCompile(`^@([A-Za-z]\w*)([\s,.:;]+|$)`)
-)
-
-// parseNotes finds the annotations in comments. A mark counts only at the
-// start of a comment line, so that prose can mention one.
-func parseNotes(comments []string) (n Notes) {
-	text := strings.Join(comments, "\n")
-	if m := typeNote.FindStringSubmatch(text); m != nil {
-		n.Type = strings.Join(strings.Fields(m[1]), " ")
-		text = strings.Replace(text, m[0], "", 1)
-	}
-	var doc []string
-	for line := range strings.Lines(text) {
-		line = strings.Trim(line, "* \t\n")
-		for m := markNote.FindStringSubmatch(line); m != nil; m = markNote.FindStringSubmatch(line) {
-			n.Marks = append(n.Marks, m[1])
-			line = line[len(m[0]):]
-		}
-		if line != "" {
-			doc = append(doc, line)
-		}
-	}
-	n.Doc = strings.Join(doc, "\n")
-	return n
 }

@@ -54,7 +54,7 @@ func (p *parser) statement() []*Stmt {
 		if p.is("+", "-") {
 			label.Modifier = p.next().text
 		}
-		p.note(&label.Notes, at, at)
+		p.note(&label.Notes, OnNothing, at, at)
 	}
 	if !p.braces || !p.is("{") {
 		s := p.unlabelled()

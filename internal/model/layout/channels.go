@@ -15,13 +15,16 @@ func (r *Resource) IsOutput() bool {
 
 // access is a read or a write of a resource by compiled code.
 type access struct {
-	role  *Role
-	pos   diag.Pos
-	write bool
+	role    *Role
+	process *ir.Process
+	keyed   bool // the model has a part of the variable for each process
+	pos     diag.Pos
+	write   bool
 }
 
 // CheckChannels refuses what real channels cannot carry. Each node has its own, which lead from its clients to it and back.
-func (l *Layout) CheckChannels() error {
+// nodes counts a role's.
+func (l *Layout) CheckChannels(design *ir.Design, nodes func(*Role) int) error {
 	var errs diag.List
 	answered := map[string]*Resource{}
 	for _, r := range l.Resources {
@@ -49,6 +52,9 @@ func (l *Layout) CheckChannels() error {
 		answered[r.Settings.Replies] = r
 		errs = append(errs, l.checkPair(r, l.Resources[out])...)
 		errs = append(errs, l.checkPair(l.Resources[out], r)...)
+		if len(errs) == 0 {
+			errs = l.checkReplies(design, r, l.Resources[out], nodes)
+		}
 	}
 	return errs.Err()
 }
@@ -71,9 +77,9 @@ func (l *Layout) accessesOf(r *Resource) (all []access) {
 			for _, step := range p.Steps {
 				ir.WalkStmts(step.Body, func(s ir.Stmt) {
 					if read, ok := s.(*ir.Read); ok && read.View.Var == r.Var {
-						all = append(all, access{role, read.Pos, false})
+						all = append(all, access{role, p, read.View.Indexed || r.Var.PerSelf, read.Pos, false})
 					} else if write, ok := s.(*ir.Write); ok && write.View.Var == r.Var {
-						all = append(all, access{role, write.Pos, true})
+						all = append(all, access{role, p, write.View.Indexed || r.Var.PerSelf, write.Pos, true})
 					}
 				})
 			}
