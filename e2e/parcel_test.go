@@ -1,13 +1,10 @@
 package e2e
 
 import (
-	"errors"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"instep/internal/selftest/known"
 )
 
 func TestALetterThatIsTooLargeDoesNotStayInTheOutbox(t *testing.T) {
@@ -16,22 +13,19 @@ func TestALetterThatIsTooLargeDoesNotStayInTheOutbox(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "cluster")
 	port := freePorts(t)
 	t.Cleanup(func() { remove(t, dir) })
-	// The exit codes depend on whether the sender has failed yet, so only what status says counts.
-	courierFails := func(flags ...string) bool {
-		said, _ := exec.Command(tool, append([]string{"up", parcel, "--dir", dir, "--unchecked", "--no-check"}, flags...)...).CombinedOutput()
-		t.Logf("up: %s", said)
-		var status string
-		eventually(t, "the letter arrived or a step failed", func() bool {
+	shows := func(text string) {
+		t.Helper()
+		eventually(t, "status showed "+text, func() bool {
 			out, _ := exec.Command(tool, "status", "--dir", dir).Output()
-			status = string(out)
-			return strings.Contains(status, "got=8000000") || strings.Contains(status, "over the limit of 64 MiB")
+			return strings.Contains(string(out), text)
 		})
-		instep(t, 0, "down", "--dir", dir)
-		return strings.Contains(status, "Courier")
 	}
-	var wrong error
-	if courierFails("--port", port, "--no-copy", "--retain", "64") && courierFails() {
-		wrong = errors.New("the letter was stored, and its courier failed at both starts")
-	}
-	known.Issue(t, "large-letter-blocks-a-durable-mailbox", wrong)
+	// The exit code depends on whether the sender has failed yet, so only what status says counts.
+	said, _ := exec.Command(tool, "up", parcel, "--dir", dir, "--unchecked", "--no-check", "--port", port, "--no-copy", "--retain", "64").CombinedOutput()
+	t.Logf("up: %s", said)
+	shows("over the limit of 64 MiB (step s of S)")
+
+	edit(t, filepath.Join(parcel, "instep.toml"), "8000000", "1000")
+	instep(t, 0, "upgrade", parcel, "--dir", dir, "--unchecked", "--stop")
+	shows("got=1000 ")
 }

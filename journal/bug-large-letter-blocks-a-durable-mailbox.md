@@ -1,14 +1,15 @@
-# A letter of over 64 MiB blocked a durable mailbox for good, in silence
+# A letter of over 64 MiB blocked a durable mailbox for good
 
 **Found by** an independent tester (a model). Neither it nor any later letter arrived, and both nodes were `running`.
 
-**Cause.** A durable design's couriers resend on a lossy link, and only a reliable link failed a step for the size.
+**Cause.** A durable design's couriers resend on a lossy link, which drops a message of that size.
 
-**Fix.** The layout marks a courier's link as `Resent`, and a step that sends too much on one fails, as it does without `durable`.
+**What failed.** The first fix made the courier's step fail. By then the letter was on disk, so the node failed at each start, even after an upgrade to a design that sends less.
 
-**Test.** `TestAMessageThatMustArriveAndCannotFailsItsStep` in `runtime/node`, and `TestACouriersLinkIsMarkedAsResent` in `compile/build`.
+**Fix.** The step that would store the letter encodes it as its link will, and fails if it is too large. So nothing is stored, the error names the design's own step,
+and the node goes on from that step after `instep upgrade --stop`. A step that sends too much and then blocks no longer fails: the size counts only once the step is taken.
 
-**Cost.** The letter stays in the outbox, so the node fails again at each start.
+**Test.** `TestALetterThatIsTooLargeDoesNotStayInTheOutbox` in `e2e`, and `TestALargeMessageFailsOnlyAStepThatIsTaken` in `runtime/node`.
 
-**Open.** The size is tested when the courier sends the letter, which is after the step that stored it. No fix for that was tried, for lack of time.
-`TestALetterThatIsTooLargeDoesNotStayInTheOutbox` in `e2e` is expected to fail.
+**Cost.** Each letter of a durable design is encoded once more. The limit stays, less 64 bytes for the envelope, so a design that takes the same step again fails again.
+A letter that an earlier version has stored still stops its courier.

@@ -207,9 +207,35 @@ func (tx *Tx) Compose(b []byte) {
 func (tx *Tx) Send(res int, lane wire.Lane, to int) {
 	// No link carries such a message. Where none may be lost, it would also hold up all that follow it.
 	if size := tx.body.to - tx.body.from; size > wire.MaxMessage && tx.mustArrive(res, to) {
-		panic(fmt.Errorf("a message of %d bytes is over the limit of %d MiB", size, wire.MaxMessage>>20))
+		tx.refuse(size)
 	}
 	tx.output(res, lane).To = to
+}
+
+// envelopeBytes is more than a courier puts around a letter.
+const envelopeBytes = 64
+
+// Weigh takes back the buffer from Body, with a letter appended that the step stores for its courier.
+// If the courier could not send that, the step fails. What is being recovered has been stored already.
+func (tx *Tx) Weigh(b []byte) {
+	if size := len(b) - len(tx.bodies) + envelopeBytes; size > wire.MaxMessage && tx.replay == nil {
+		tx.refuse(size)
+	}
+	tx.bodies = b[:len(tx.bodies)]
+}
+
+// refuse makes the step fail for a message of that size, unless it turns out to be disabled.
+func (tx *Tx) refuse(size int) {
+	tx.effects = append(tx.effects, effect{kind: overweight, res: -1, value: int64(size)})
+}
+
+// checkSizes fails a step that has run to its end with a message that no link carries.
+func (tx *Tx) checkSizes() {
+	for i := range tx.effects {
+		if e := &tx.effects[i]; e.kind == overweight {
+			panic(fmt.Errorf("a message of %d bytes is over the limit of %d MiB", e.value, wire.MaxMessage>>20))
+		}
+	}
 }
 
 // mustArrive reports whether the design counts on a message. What is being recovered was sent long ago, if at all.
@@ -287,7 +313,8 @@ const (
 	arm
 	show
 	publish
-	supply // its value is how many takes came before it
+	supply     // its value is how many takes came before it
+	overweight // its value is the size of a message
 )
 
 // take is a read that is consumed when its step commits.

@@ -52,3 +52,23 @@ func TestAMessageThatMustArriveAndCannotFailsItsStep(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeMessageFailsOnlyAStepThatIsTaken(t *testing.T) {
+	for name, add := range map[string]func(*node.Tx, []byte){
+		"stored": (*node.Tx).Weigh,
+		"sent": func(tx *node.Tx, body []byte) {
+			tx.Compose(body)
+			tx.Send(nodetest.Net, node.Held, 1)
+		},
+	} {
+		for _, enabled := range []bool{false, true} {
+			r, _ := scriptedWith(func(d *node.Design) { d.Settings[nodetest.Net].Resent = true }, 1, func(tx *node.Tx) bool {
+				add(tx, append(tx.Body(), make([]byte, wire.MaxMessage+1)...))
+				return enabled
+			})
+			if err := r.Run(0); (err != nil) != enabled {
+				t.Errorf("%s, enabled = %v: got %v", name, enabled, err)
+			}
+		}
+	}
+}

@@ -287,6 +287,7 @@ func (p *process) yield() {
 // apply makes a step's reads and writes of resources final, and gives those that it changed.
 func (n *Node) apply() (resources uint64) {
 	tx := &n.tx
+	tx.checkSizes()
 	for _, t := range tx.takes {
 		if n.consume(t) {
 			resources |= 1 << (t.from.index & 63)

@@ -67,6 +67,10 @@ func (w *writer) statement(s *types.Stmt, rest []*types.Stmt) (returns bool) {
 		w.do(inData("Assert").Call(w.expr(s.Value)))
 	case types.Print:
 		w.do(w.machine.tx.Method("Print", w.expr(s.Value)))
+	case types.Weigh:
+		tx := w.machine.tx
+		letter := w.cheap("letter", w.expr(s.Value))
+		w.do(tx.Method("Weigh", w.encode(tx.Method("Body"), letter, s.Value.Type)))
 	case types.If:
 		cond := w.expr(s.Value)
 		then, thenReturns := w.block(s.Branches[0].Body)

@@ -182,6 +182,7 @@ const (
 	Read                    // Site, Resource, View, Index, Local
 	Write                   // Site, Resource, View, Index, Value
 	For                     // Local, which counts from Index to Value; Branches has the body
+	Weigh                   // Value, a letter as its link will encode it. The step fails if no link can carry that.
 )
 
 // Stmt is a statement, with the meaning of its namesake in ir.

@@ -187,6 +187,9 @@ func (c *checker) assign(s *ir.Assign, sc *scope) []*Stmt {
 			c.errorf(s.Pos, "%s has the @type %s, but here it gets %s", v.Short, v.Type, args[i].Type)
 		}
 	}
+	if op == ir.EditAppend && s.Var.Feeds != nil {
+		return append(c.weigh(args[0], s.Var.Feeds), c.one(typed)...)
+	}
 	if op == ir.EditMinus {
 		old := c.load(s.Var)
 		for _, key := range path {
@@ -195,6 +198,15 @@ func (c *checker) assign(s *ir.Assign, sc *scope) []*Stmt {
 		return append(c.guard(Assert, c.subtractable(old, args[0])), c.one(typed)...)
 	}
 	return c.one(typed)
+}
+
+// weigh tests the size of a letter before it is stored, since one that cannot be sent would never leave its outbox.
+func (c *checker) weigh(letter *Expr, link *ir.Var) []*Stmt {
+	r := c.layout.ResourceOf(link)
+	if r == nil {
+		return nil
+	}
+	return c.one(Stmt{Kind: Weigh, Value: c.convert(letter, join(letter.Type, c.Resources[r.Index].Write.Field("letter")))})
 }
 
 // ownID checks, as the node runs, that an index of a global is one of the node's ids.

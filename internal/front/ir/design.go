@@ -113,6 +113,8 @@ type Var struct {
 	// Parts is, for a Private global of which plain processes write disjoint parts, a constant set of
 	// pairs: a process's id, and the tuple of keys that leads to a part which only its node writes.
 	Parts *Expr
+	// Feeds is, for a durable outbox, the link on which each letter that is appended to it must travel.
+	Feeds *Var
 }
 
 // Shown is how much of a variable a node reports.

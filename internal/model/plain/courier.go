@@ -142,6 +142,7 @@ func (n *network) newResender(b *mailbox) resender {
 	}
 	r.timer.Timeout = resendPeriod
 	r.sent.Durable = false
+	n.outboxes[b].Feeds = r.link
 	return r
 }
 
