@@ -50,6 +50,8 @@ type Type struct {
 	Absent string    `json:"absent,omitempty"` // of an Optional, where empty is defaultInitValue; or see NoModel
 	// NoModel says that a stored Symbol is no model value, but for one that Absent names.
 	NoModel bool `json:"no_model,omitempty"`
+	// Limits is set only inside a Resource's Expects, and only where the code has no room for some values of the Kind.
+	Limits *Limits `json:"limits,omitempty"`
 }
 
 // Nothing names the model value that an Optional is when it is no Elem.
@@ -94,6 +96,8 @@ type Resource struct {
 	Kind  string `json:"kind"`
 	Read  *Type  `json:"read,omitempty"`  // for a port, a request's body
 	Write *Type  `json:"write,omitempty"` // for a port, a reply's body
+	// Expects is a link's Read, with all that the compiled code takes for granted of a message. Earlier releases lack it.
+	Expects *Type `json:"expects,omitempty"`
 	// Addresses is set for a link with several mailboxes, which is one Resource for each. It has,
 	// for each node, the index that names this mailbox, as TLA+ text, or "" if the node has none.
 	Addresses []string `json:"addresses,omitempty"`

@@ -1,7 +1,10 @@
 package gogen
 
 import (
+	"slices"
+
 	"instep/internal/compile/types"
+	"instep/runtime/data"
 	"instep/runtime/schema"
 )
 
@@ -51,4 +54,48 @@ func describeAs(t *types.Type, stored bool) *schema.Type {
 		d.Shapes = append(d.Shapes, fields)
 	}
 	return d
+}
+
+// describeLimits is describe, with all that the code for t takes for granted.
+func describeLimits(t *types.Type) *schema.Type {
+	d := describeAs(t, true)
+	limit(d, t)
+	return d
+}
+
+// limit adds to d, which describes t, the limits of t and of its parts.
+func limit(d *schema.Type, t *types.Type) {
+	switch t.Kind {
+	case types.None:
+		d.Limits = &schema.Limits{Min: 1} // which nothing is within
+	case types.Unset, types.Empty:
+		d.Limits = &schema.Limits{}
+	case types.Int:
+		if t.Small {
+			d.Limits = &schema.Limits{Max: data.MaskLimit - 1}
+		}
+	case types.Symbol:
+		if t.NoText {
+			d.Limits = &schema.Limits{}
+		}
+	case types.Array:
+		d.Limits = &schema.Limits{Min: t.Len, Max: t.Len}
+		if d.Key != nil {
+			d.Key.Limits = &schema.Limits{Min: t.Lo, Max: t.Lo + t.Len - 1}
+		}
+		limit(d.Elem, t.Elem)
+	case types.Func:
+		limit(d.Key, t.Key)
+		limit(d.Elem, t.Elem)
+	case types.Seq, types.Log, types.Set, types.Optional:
+		limit(d.Elem, t.Elem)
+	case types.Tuple:
+		for i, item := range t.Items {
+			limit(d.Items[i], item)
+		}
+	case types.Record, types.Union:
+		for _, f := range slices.Concat(d.Shapes...) {
+			limit(f.Type, t.Field(f.Name))
+		}
+	}
 }

@@ -50,6 +50,9 @@ func (g *generator) declareResources() {
 			if isLink(r) || r.Write.Kind != types.None {
 				described.Write = describe(r.Write)
 			}
+			if isLink(r) {
+				described.Expects = describeLimits(r.Read)
+			}
 			if res.count > 1 || len(r.Boxes) > 0 {
 				described.Addresses = g.addresses(r, box)
 			}

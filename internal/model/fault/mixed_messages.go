@@ -107,6 +107,14 @@ func carried(s *schema.Schema, resource *ir.Var, view layout.View, written bool)
 	return nil
 }
 
+// expected is the Expects of a link in a compiled design, or nil.
+func expected(s *schema.Schema, link *ir.Var) *schema.Type {
+	if i := slices.IndexFunc(s.Resources, func(r schema.Resource) bool { return r.Name == link.Name }); i >= 0 {
+		return s.Resources[i].Expects
+	}
+	return nil
+}
+
 // misfit says what a value holds that this version has no value for, or gives "".
 // What the other version has none for either is only a model's stand-in.
 func (r reader) misfit(v value.Value, own, other *schema.Type) string {
@@ -142,6 +150,10 @@ func (m *model) receive(read *ir.Read, view layout.View, label string, r reader)
 	other := carried(r.other.To, read.View.Var, view, false)
 	if own == nil {
 		return stmts{read}
+	}
+	// Only with the limits of both versions can a model's stand-in be told from what one of them really sends.
+	if mine, theirs := expected(r.own.To, read.View.Var), expected(r.other.To, read.View.Var); carriesMessages(view) && mine != nil && theirs != nil {
+		own, other = mine, theirs
 	}
 	into := read.Into
 	read.Into = &ir.Bound{Name: into.Name + "_sent", Pos: into.Pos}

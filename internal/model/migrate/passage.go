@@ -73,17 +73,22 @@ func (f *fitting) fit(v value.Value, t *schema.Type) value.Value {
 	if v.Kind() == value.KindModel {
 		return v
 	}
+	const neverSent = ", where it never sends that"
 	switch t.Kind {
 	case schema.Boxed:
+		f.expect(t.Limits.Allow(0), v, neverSent)
 	case schema.Bool:
 		f.expect(v.Kind() == value.KindBool, v, otherType)
 	case schema.Int:
-		f.expect(v.IsInt(), v, otherType)
+		if f.expect(v.IsInt(), v, otherType) {
+			f.expect(t.Limits.Allow(v.Int()), v, neverSent)
+		}
 	case schema.Bytes:
 		f.expect(v.Kind() == value.KindString, v, otherType)
 	case schema.Symbol:
 		f.expect(v.Kind() == value.KindString && f.literals[v.Text()], v, ", a string that it does not have")
 	case schema.Optional:
+		f.expect(t.Limits.Allow(1), v, neverSent)
 		return f.fit(v, t.Elem)
 	case schema.Union:
 		if i := t.Member(v.Tag()); f.expect(i >= 0, v, otherType) {
@@ -99,6 +104,7 @@ func (f *fitting) fit(v value.Value, t *schema.Type) value.Value {
 		}
 	default:
 		if f.expect(v.IsFunc() && (t.Kind != schema.Tuple || v.Len() == len(t.Items)), v, otherType) {
+			f.expect(t.Limits.Allow(int64(v.Len())), v, neverSent)
 			return f.function(v, t)
 		}
 	}

@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"instep/runtime/node"
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // WireName names all that two hosts must agree on to read each other's messages as they are.
@@ -18,6 +20,7 @@ func WireName(s *schema.Schema) string {
 		if r.Kind != node.KindLink && r.Kind != node.KindReliable {
 			r = schema.Resource{}
 		}
+		r.Expects = nil // it is no part of the encoding
 		links.Resources = append(links.Resources, r)
 	}
 	text, _ := json.Marshal(links) // its types cannot fail
@@ -61,6 +64,14 @@ func (m *Messages) Body(res int, body string) (string, error) {
 	if !slices.Contains([]string{node.KindLink, node.KindReliable}, from.Kind) || from.Write == nil || to.Read == nil {
 		return "", fmt.Errorf("%s carries no messages", from.Name)
 	}
-	converted, err := c.whole(body, from.Write, to.Read)
-	return string(converted), err
+	expected := cmp.Or(to.Expects, to.Read)
+	converted, err := c.whole(body, from.Write, expected)
+	if err != nil {
+		return "", err
+	}
+	body = string(converted)
+	if in := wire.NewReader(body); !c.to.Admits(expected, &in) {
+		return "", fmt.Errorf("the message holds what this version never sends on %s", to.Name)
+	}
+	return body, nil
 }

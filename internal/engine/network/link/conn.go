@@ -55,7 +55,7 @@ type conn struct {
 	open       bool // the handshake is over
 	closed     bool
 	hellos     []byte
-	dialect    string // the other end's Release, if its Design differs
+	dialect    string // the other end's Release, if that is another one that this end understands
 	generation int    // the other end's
 	greeting   uint64 // how many hellos the mesh had answered, with this one's
 	heard      time.Duration
@@ -212,11 +212,11 @@ func (c *conn) check(text []byte) error {
 	case h.To != m.Host || h.From < 0 || h.From >= len(m.byHost) || m.byHost[h.From] == nil ||
 		c.dialed && h.From != c.peer.host || !c.dialed && h.From > m.Host:
 		return refuse("host %d looked for host %d and found host %d; the cluster files differ", h.From, h.To, m.Host)
-	case h.Design != m.Design && (m.Understands == nil || !m.Understands(h.Release)):
+	case h.Design == m.Design && h.Release == m.Release:
+	case m.Understands != nil && m.Understands(h.Release):
+		c.dialect = h.Release // even in the same encoding, it may send values that this version never does
+	case h.Design != m.Design:
 		return refuse("the designs are incompatible: host %d runs %.80s, and host %d runs %s", h.From, h.Design, m.Host, m.Design)
-	}
-	if h.Design != m.Design {
-		c.dialect = h.Release
 	}
 	if h.Marks {
 		c.marks = new(marks)

@@ -149,7 +149,7 @@ func New(cfg Config) (*Mesh, error) {
 	return m, err
 }
 
-// Dialect is the Release of a connected host whose Design differs from this one's. Otherwise it is empty.
+// Dialect is the Release of a connected host, if it is another one that this host understands. Otherwise it is empty.
 func (m *Mesh) Dialect(host int) string {
 	if p := m.byHost[host]; p != nil && p.connected() {
 		return p.conn.dialect
