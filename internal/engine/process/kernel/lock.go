@@ -24,6 +24,11 @@ func LockFolder(dir *os.File) error {
 	return call("lock", dir, func(fd int) error { return taken(unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB)) })
 }
 
+// AwaitFolder is LockFolder, but waits for its turn.
+func AwaitFolder(dir *os.File) error {
+	return call("lock", dir, func(fd int) error { return unix.Flock(fd, unix.LOCK_EX) })
+}
+
 // LockByte locks a byte of a file that is open for writing, unless that is locked or marked.
 func LockByte(f *os.File, offset int64) error { return setByte(f, offset, unix.F_WRLCK) }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 )
 
 // The results. None says that nothing has been judged yet.
@@ -139,8 +140,23 @@ func (r *Report) replaces(old *Report, age time.Duration) bool {
 	return r.Until.Sub(old.Until) > 2*Stale
 }
 
-// storing lets one goroutine of a process at a time compare and replace a report.
+// storing keeps all goroutines of a process but one from waiting for the folder's lock, which takes a thread each.
 var storing sync.Mutex
+
+// lock lets one writer at a time compare and replace a report. The checker, the hosts and `acknowledge` all write them.
+func lock(c *deploy.Cluster) (*os.File, error) {
+	if err := os.Mkdir(Dir(c), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	dir, err := os.Open(Dir(c))
+	if err != nil {
+		return nil, err
+	}
+	if err := kernel.AwaitFolder(dir); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	return dir, nil
+}
 
 // Store keeps a report on this machine, unless that has a better one.
 func Store(c *deploy.Cluster, r *Report) error {
@@ -155,6 +171,11 @@ func Offer(c *deploy.Cluster, r *Report) (kept bool, err error) {
 	if r.Share < 0 || r.Share >= c.Groups {
 		return false, fmt.Errorf("the cluster has no share %d", r.Share)
 	}
+	dir, err := lock(c)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = kernel.Release(dir) }() // nothing was written through it
 	old, age := Load(c, r.Share)
 	if old != nil && !r.replaces(old, age) {
 		return false, nil
@@ -166,8 +187,6 @@ func Offer(c *deploy.Cluster, r *Report) (kept bool, err error) {
 func write(c *deploy.Cluster, r *Report) error {
 	text, err := json.Marshal(r)
 	if err != nil {
-		return err
-	} else if err := os.Mkdir(Dir(c), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	lastParsed.Store(r.Share, parsedReport{text, *r.clone()})

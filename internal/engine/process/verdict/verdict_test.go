@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -92,5 +93,49 @@ func TestAClockThatIsAheadHidesNoLag(t *testing.T) {
 	findings := verdict.Findings{Result: verdict.Pass, Until: time.Now().Add(50 * time.Minute), Ahead: time.Hour}
 	if s := verdict.Summarise([]*verdict.Report{{Sent: time.Now(), Findings: findings}}); s.BehindSeconds < 600 {
 		t.Error(s)
+	}
+}
+
+// The checker stores its failure again each second, and `instep acknowledge` is another process.
+func TestAnAcknowledgementIsNotUndoneByAnotherProcess(t *testing.T) {
+	const folder = "INSTEP_TEST_REPEAT_FAILURE_IN"
+	c := fleet(t, 5, 5)
+	if dir := os.Getenv(folder); dir != "" {
+		c.Dir = dir
+		repeatFailure(t, c)
+	}
+	checker := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
+	checker.Env = append(os.Environ(), folder+"="+c.Dir)
+	if err := checker.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = checker.Wait() }) // the context has killed it
+	for count := range 20 {
+		for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+			if r, _ := verdict.Load(c, 0); r != nil && r.Result == verdict.Fail && r.Acknowledged != count {
+				t.Fatalf("acknowledgement %d was undone", count)
+			} else if r != nil && r.Result == verdict.Fail {
+				break
+			} else if time.Now().After(end) {
+				t.Fatal("the other process stores no failure")
+			}
+		}
+		if err := verdict.Store(c, &verdict.Report{Acknowledged: count + 1, Skips: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// repeatFailure keeps storing a failure until the process is killed. It finds another soon after each is acknowledged.
+func repeatFailure(t *testing.T, c *deploy.Cluster) {
+	failed := &verdict.Report{Findings: verdict.Findings{Result: verdict.Fail}}
+	for {
+		if err := verdict.Store(c, failed); err != nil {
+			t.Fatal(err)
+		}
+		if r, _ := verdict.Load(c, 0); r != nil {
+			failed.Acknowledged = r.Acknowledged
+		}
+		time.Sleep(100 * time.Microsecond)
 	}
 }
