@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -60,6 +61,7 @@ func (c *cluster) awaitPass() {
 	}
 }
 
+// metrics gives a host's samples. It leaves out the help, which has words such as "instep_copy_live 1 if ...".
 func (c *cluster) metrics(host int) string {
 	c.t.Helper()
 	request, err := http.NewRequest(http.MethodGet, "http://"+c.Hosts[host].Admin+"/metrics", nil)
@@ -70,7 +72,7 @@ func (c *cluster) metrics(host int) string {
 	defer func() { _ = response.Body.Close() }()
 	page, err := io.ReadAll(response.Body)
 	must(c.t, err)
-	return string(page)
+	return regexp.MustCompile(`(?m)^#.*$`).ReplaceAllString(string(page), "")
 }
 
 // awaitCopies waits until each host's log reaches another as it is written.
