@@ -40,7 +40,7 @@ type epochs struct {
 
 // isBusy reports whether the host holds writes for epochs. Where round trips wait in queues, the queues make the
 // batches, and any follower may be the quickest, so that holding writes and sparing followers only add time.
-func (h *Host) isBusy() bool { return h.throttle.period >= minEpoch && !h.isQueued() }
+func (h *Host) isBusy() bool { return h.throttle.period >= minEpoch && !h.IsQueued() }
 
 // takeIn submits the requests that do not wait for the next epoch.
 func (h *Host) takeIn(p *memberPort, requests []port.Request, closed []int64) {

@@ -50,7 +50,7 @@ type Options struct {
 	Pace time.Duration
 	// CoreWait, if set, gives the time that the loop has lately waited each time it wanted a core.
 	CoreWait func(now time.Duration) time.Duration
-	// RealTime lets the host sleep for its pace, and avoid what queues make slow. A simulator leaves it off.
+	// RealTime lets the host sleep for its pace. A simulator leaves it off.
 	RealTime bool
 	// Overlap lets another thread send large messages while the next steps run. A simulator leaves it off.
 	Overlap bool

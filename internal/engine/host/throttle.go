@@ -108,8 +108,8 @@ func (h *Host) sheds(body string) bool {
 // isHalted reports whether nodes take no steps, since the log has outrun the work that frees space for it.
 func (h *Host) isHalted() bool { return h.log.Behind() }
 
-// isQueued reports whether the host's round trips wait in queues.
-func (h *Host) isQueued() bool { return h.RealTime && h.throttle.queueing >= minQueueing }
+// IsQueued reports whether the host's round trips wait in queues.
+func (h *Host) IsQueued() bool { return h.throttle.queueing >= minQueueing }
 
 // holdBack waits between two turns: for a collection if the process is about to pass its memory budget, and then for
 // the pace. A turn is paced only after several requests, since a lone client or a follower would gain nothing.

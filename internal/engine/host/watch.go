@@ -88,7 +88,7 @@ func (m *member) Near(limit time.Duration) bool {
 		return true
 	}
 	// A round trip that waits in queues takes whole iterations. If the host has several nodes, their messages share packets that leave anyway.
-	if m.host.isQueued() && len(m.host.members) > 1 {
+	if m.host.IsQueued() && len(m.host.members) > 1 {
 		return false
 	}
 	near := 0

@@ -128,7 +128,7 @@ func (s Store) killBusyLeaders(seed uint64) (string, error) {
 // faultsWhenBusy is Run, with many groups and eager clients.
 func (s Store) faultsWhenBusy(seed uint64) (report string, _ error) {
 	for i := range uint64(2) {
-		result, err := s.runWith(seed*2+i, slog.New(slog.DiscardHandler), busyGroups/2, 2*ms)
+		result, err := s.runWith(seed*2+i, slog.New(slog.DiscardHandler), setup{groups: busyGroups / 2, pause: 2 * ms})
 		report += fmt.Sprintf("%d answers, %d events, faults %v\n", result.Answered, result.Events, result.Faults)
 		if err != nil {
 			return report, err

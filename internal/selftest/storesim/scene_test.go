@@ -18,9 +18,13 @@ func TestScenes(t *testing.T) {
 		"delay", "loss", "slow-disk", "no-clients", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
-			said, err := exec.CommandContext(t.Context(), binary, "-scene", scene, "-first", strconv.Itoa(*first)).CombinedOutput()
-			t.Log("\n" + string(said))
-			must(t, err)
+			play(t, binary, scene)
 		})
 	}
+}
+
+func play(t *testing.T, binary, scene string) {
+	said, err := exec.CommandContext(t.Context(), binary, "-scene", scene, "-first", strconv.Itoa(*first)).CombinedOutput()
+	t.Log("\n" + string(said))
+	must(t, err)
 }

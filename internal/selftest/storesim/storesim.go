@@ -67,12 +67,25 @@ type run struct {
 }
 
 // Run runs one seed. The hosts log to log.
-func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) { return s.runWith(seed, log, 0, 0) }
+func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
+	return s.runWith(seed, log, setup{})
+}
 
-// runWith is Run with so many groups, and clients that pause for about so long. The seed draws whichever is 0.
-func (s Store) runWith(seed uint64, log *slog.Logger, groups int, pause time.Duration) (Result, error) {
+// setup is what a scene fixes of a run. The seed draws each number that is 0.
+type setup struct {
+	groups int
+	pause  time.Duration // about how long clients wait between requests
+	// smallDisks is the size of a small disk, in those of smallDisk, if it is not 1.
+	smallDisks int
+	// isApart gives each host a machine's name. Only round trips between machines count as waiting in queues.
+	isApart bool
+	// stepped, unless nil, follows each iteration of a host.
+	stepped func(*host.Host)
+}
+
+func (s Store) runWith(seed uint64, log *slog.Logger, set setup) (Result, error) {
 	w := sim.NewWorld(seed)
-	groups = cmp.Or(groups, 1+w.Rand.IntN(4)/3)
+	groups := cmp.Or(set.groups, 1+w.Rand.IntN(4)/3)
 	pick := func(values ...time.Duration) time.Duration { return values[w.Rand.IntN(len(values))] }
 	replicas := len(s.Design.Schema.Nodes)
 	file, err := deploy.Place(deploy.Plan{Groups: groups, Replicas: replicas, Layout: deploy.HostLayout, Hosts: replicas, Port: 7000})
@@ -81,6 +94,11 @@ func (s Store) runWith(seed uint64, log *slog.Logger, groups int, pause time.Dur
 	}
 	file.ID = strconv.FormatUint(seed, 10)
 	file.Secret = "secret"
+	if set.isApart {
+		for i := range file.Hosts {
+			file.Hosts[i].Machine = fmt.Sprint("m", i)
+		}
+	}
 	r := &run{file: file}
 	// Most runs keep their whole recording. The others roll segments and write checkpoints all the time.
 	whole := keepAll * int64((groups+1)/2)
@@ -93,8 +111,11 @@ func (s Store) runWith(seed uint64, log *slog.Logger, groups int, pause time.Dur
 		cfg.Design, cfg.Options, cfg.Frontend = s.Design, options, r.frontends(s.Design, cfg)
 		cfg.Log = log.With("host", cfg.Host, "booted", w.Now())
 	})
+	if set.stepped != nil {
+		r.Stepped = func(id int) { set.stepped(r.Machines[id].Host) }
+	}
 	w.Latency = pick(100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
-	diskSize := []int{0, 0, 0, smallDisk}[w.Rand.IntN(4)]
+	diskSize := []int{0, 0, 0, smallDisk * max(set.smallDisks, 1)}[w.Rand.IntN(4)]
 	for _, m := range r.Machines {
 		m.Disk.Latency = pick(200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
 		m.Disk.Size = diskSize
@@ -110,7 +131,7 @@ func (s Store) runWith(seed uint64, log *slog.Logger, groups int, pause time.Dur
 			r.working++
 			c := r.newClient(g)
 			c.reader = i == 0
-			c.work(cmp.Or(pause, pick(5*time.Millisecond, 30*time.Millisecond)))
+			c.work(cmp.Or(set.pause, pick(5*time.Millisecond, 30*time.Millisecond)))
 		}
 	}
 	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), faults)

@@ -99,9 +99,14 @@ func TestStore(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(strconv.Itoa(replicas), func(t *testing.T) {
-			said, err := simulate(t, compile(t, replicas, storeplant.Plant{}), *first, *seeds)
+			binary := compile(t, replicas, storeplant.Plant{})
+			said, err := simulate(t, binary, *first, *seeds)
 			t.Log("\n" + said)
 			must(t, err)
+			t.Run("queued", func(t *testing.T) {
+				t.Parallel()
+				play(t, binary, "queued-faults")
+			})
 		})
 	}
 }
