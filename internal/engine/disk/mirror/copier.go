@@ -75,8 +75,9 @@ func OpenCopier(t Task) (*Copier, error) {
 		}
 		c.parts = append(c.parts, p)
 	}
+	// An empty part stays if its keeper had heard from the host, since that may be all that shows a lost log.
 	c.removeParts(func(p *stored) bool {
-		return len(p.folder.Segments) == 0 || p.status.Ending != "" && p.status.End.Position == 0
+		return p.status.Heard == 0 && (len(p.folder.Segments) == 0 || p.status.Ending != "" && p.status.End.Position == 0)
 	})
 	if p := c.open(); p != nil {
 		c.afresh = p.status.Lacking

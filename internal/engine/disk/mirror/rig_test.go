@@ -252,6 +252,10 @@ func (k *keeper) parts() (parts []part) {
 		must(k.t, err)
 		p.folder, err = record.List(found.Dir)
 		must(k.t, err)
+		if len(p.folder.Segments) == 0 && p.End.Position == 0 {
+			parts = append(parts, p)
+			continue
+		}
 		r := p.folder.Read(0)
 		for r.Next() {
 			for _, c := range r.Chunks {

@@ -86,12 +86,15 @@ func (c *Copier) findElsewhere(keepers []fs.FS) (found []elsewhere, failed error
 	return found, failed
 }
 
-// lacks reports whether another keeper's part ends in a place that the host's log has not kept, and tells more than
-// this keeper's own. Whatever came before a part that has its rank was settled then.
+// lacks reports whether another keeper's part ends in a place that the host's log has not kept, or has heard of a branch
+// that this lacks, and tells more than this keeper's own.
+// Whatever came before a part that has its rank was settled then.
 func (c *Copier) lacks(other Status) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return other.End.Position > c.grant.Branches[other.Branch] && !slices.ContainsFunc(c.parts, func(p *stored) bool {
+	_, isKept := c.grant.Branches[other.HeardBranch]
+	isLost := other.End.Position > c.grant.Branches[other.Branch] || other.Heard > other.End.Clock && !isKept
+	return isLost && !slices.ContainsFunc(c.parts, func(p *stored) bool {
 		if p.status.HeardBranch == other.HeardBranch {
 			return p.status.End.Clock >= other.End.Clock
 		}

@@ -99,3 +99,35 @@ func TestANoticeThatHasWaitedDoesNotMakeACopyLive(t *testing.T) {
 		t.Errorf("the copy claims to lack only an instant: %+v", part.Status)
 	}
 }
+
+// glimpse has a keeper get a grant from its host, and nothing after it.
+func (k *keeper) glimpse(t *testing.T, h *host) {
+	stream, grant, err := h.source.Subscribe(k.Request(), new(pipe))
+	must(t, err)
+	must(t, k.Begin(grant))
+	stream.Close()
+	must(t, k.End(false))
+}
+
+func TestALogOfWhichAKeeperHasOnlyHeardIsNotForgotten(t *testing.T) {
+	for _, name := range []string{"a stand-in has heard", "the keeper has heard, and restarts"} {
+		h, k, standIn := withStandIn(t)
+		k.hangUp(true)
+		standIn.hangUp(true)
+		h.loseDisk()
+		h.write(64 << 10)
+		written := h.log.Clock()
+		if name == "a stand-in has heard" {
+			standIn.glimpse(t, h)
+		} else {
+			k.glimpse(t, h)
+			k = openKeeper(t, k.cluster, h, new(mirror.Bodies))
+		}
+		h.loseDisk()
+		k.subscribe()
+		k.pump()
+		if !slices.ContainsFunc(k.parts(), func(p part) bool { return p.State == mirror.Sealed && p.Heard == written }) {
+			t.Errorf("%s, and no part shows the second log", name)
+		}
+	}
+}
