@@ -179,7 +179,7 @@ func TestReaderTellsHowALogEnded(t *testing.T) {
 		"one missing":   {func(f map[string][]byte, _ int) { delete(f, record.SegmentName(2)) }, record.Shortened},
 		"last edited":   {func(f map[string][]byte, end int) { f[last][end-3] ^= 4 }, record.Damaged},
 		"length edited": {func(f map[string][]byte, _ int) { f[last][frameEnd(f[last])+1] ^= 64 }, record.Damaged},
-		"old edited":    {func(f map[string][]byte, _ int) { f[first][len(f[first])-3] ^= 4 }, record.Damaged},
+		"old edited":    {func(f map[string][]byte, _ int) { f[first][len(bytes.TrimRight(f[first], "\x00"))-3] ^= 4 }, record.Damaged},
 		"header":        {func(f map[string][]byte, _ int) { f[last][40] ^= 4 }, record.Damaged},
 		"foreign":       {func(f map[string][]byte, _ int) { f[first] = other.Machines[0].Disk.Copy()[first] }, record.Damaged},
 	} {
@@ -193,7 +193,7 @@ func TestReaderTellsHowALogEnded(t *testing.T) {
 		}
 		m.Kill()
 		_, in, _ := r.scan(m.Disk)
-		files := m.Disk.CopyFlushed()
+		files := withoutShadows(m.Disk.CopyFlushed())
 		clear(m.Disk.Tail)
 		test.edit(files, int(in.Offset()))
 		m.Disk.Restore(files)
@@ -388,7 +388,7 @@ func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
 		r.add(0, 1)
 	}
 	m.Kill()
-	whole, witness := m.Disk.Copy(), slices.Clone(m.Disk.Witness())
+	whole, witness := withoutShadows(m.Disk.Copy()), slices.Clone(m.Disk.Witness())
 	_, in, _ := r.scan(m.Disk)
 	for range 1000 {
 		name := record.SegmentName(1 + r.Rand.IntN(in.Segment.Number))

@@ -27,7 +27,7 @@ func needy(t *testing.T) (*rig, *sim.Machine) {
 // editLog changes the last segment of a host that is down. The edit is told where the log ends.
 func (r *rig) editLog(m *sim.Machine, edit func(segment []byte, end int)) {
 	_, in, _ := r.scan(m.Disk)
-	files := m.Disk.CopyFlushed()
+	files := withoutShadows(m.Disk.CopyFlushed())
 	clear(m.Disk.Tail)
 	edit(files[record.SegmentName(in.Segment.Number)], int(in.Offset()))
 	m.Disk.Restore(files)

@@ -56,7 +56,7 @@ func TestNoFlippedBitInAReusedSegmentGoesUnnoticed(t *testing.T) {
 	r, m := reusing(t, 1)
 	total := m.Host.Nodes()[0].Vars["total"].(int64)
 	m.Kill()
-	whole, witness := m.Disk.Copy(), slices.Clone(m.Disk.Witness())
+	whole, witness := withoutShadows(m.Disk.Copy()), slices.Clone(m.Disk.Witness())
 	folder, in, _ := r.scan(m.Disk)
 	name := record.SegmentName(in.Segment.Number)
 	checkpoint := folder.Checkpoints[len(folder.Checkpoints)-1]

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing/fstest"
@@ -32,6 +33,8 @@ type Disk struct {
 	Size int
 	// Overflows counts the writes that failed because of Size.
 	Overflows int
+	// Garbles has a power cut fill with noise some of the pages that have unflushed changes, whatever else they held.
+	Garbles bool
 	// NoAllocate makes it a file system without fallocate.
 	NoAllocate bool
 	// Crowded is how many of the next readings of its space find none free.
@@ -115,11 +118,27 @@ func (d *Disk) PowerCut() {
 				rest = rest[n:]
 			}
 		}
+		if d.Garbles {
+			d.garble(b, f.pending)
+		}
 		files[name] = b
 	}
 	d.witness = nil
 	clear(d.Tail)
 	d.Restore(files)
+}
+
+// garble fills most pages of a file with noise that changes touch. A truncation touches the page that it cuts.
+func (d *Disk) garble(file []byte, changes []change) {
+	r := d.world.Rand
+	noise := rand.NewChaCha8([32]byte{byte(r.Uint32())})
+	for _, c := range changes {
+		for page := c.at - c.at%pageSize; page < c.at+len(c.data); page += pageSize {
+			if page < len(file) && r.IntN(4) > 0 {
+				_, _ = noise.Read(file[page:min(page+pageSize, len(file))]) // it never fails
+			}
+		}
+	}
 }
 
 // DropCache evicts every clean page, as a kernel that needs memory does.

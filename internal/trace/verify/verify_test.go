@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -103,7 +104,7 @@ func TestABadLogIsNeverAPass(t *testing.T) {
 			change(r.files(1, "*.log")[0], func(b []byte) []byte { b[40] ^= 1; return b })
 		}, verify.Fail, "no whole header"},
 		"a truncated segment": {"restarts", func(r *recorded) {
-			change(r.files(1, "*.log")[0], func(b []byte) []byte { return b[:len(b)-900] })
+			change(r.files(1, "*.log")[0], func(b []byte) []byte { return b[:len(bytes.TrimRight(b, "\x00"))-900] })
 		}, verify.Fail, "host 1"},
 		"a blanked end":              {"killed", func(r *recorded) { r.blank(1, 5) }, verify.Fail, "more bytes were written"},
 		"a blanked end, no witness":  {"killed", func(r *recorded) { r.blank(1, 5); check(os.Remove(r.witness(1))) }, verify.Gaps, "no witness"},

@@ -83,13 +83,16 @@ func (d WithoutReadAhead) Open(name string) (fs.File, error) {
 func closeFile(f fs.File) { _ = f.Close() }
 
 // ReadFile reads a whole file of a data folder, even one with bad sectors.
-func ReadFile(dir fs.FS, name string) ([]byte, error) {
+func ReadFile(dir fs.FS, name string) ([]byte, error) { return ReadRange(dir, name, 0, maxPosition) }
+
+// ReadRange is ReadFile for the bytes between two offsets, or those of them that the file has.
+func ReadRange(dir fs.FS, name string, from, to int64) ([]byte, error) {
 	f, size, err := openFile(dir, name)
 	if err != nil {
 		return nil, err
 	}
 	defer closeFile(f)
-	return f.readRange(0, size)
+	return f.readRange(from, min(to, size))
 }
 
 // FirstWritten gives the offset of a file's first byte that is not zero, or -1.

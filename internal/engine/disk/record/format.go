@@ -5,6 +5,7 @@
 //
 //	00000007.log                        a segment
 //	0003-000000000a3f01c2.checkpoint    the node in slot 3, at that position
+//	shadow-*                            copies of pages that are written again: see Shadow
 //	damaged-*                           what recovery set aside
 //	retired-*                           old segments, to be written over
 //

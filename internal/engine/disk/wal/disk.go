@@ -281,12 +281,12 @@ func (f *osFile) Allocate(size int64) error { return kernel.Allocate(f.File, siz
 // Evict is only advice, so it has no error.
 func (f *osFile) Evict() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) }
 
-// Owns reports whether a name in a data folder is that of a segment or a checkpoint, in use or not.
+// Owns reports whether a name in a data folder is that of a segment, a shadow or a checkpoint, in use or not.
 func Owns(name string) bool {
 	_, isSegment := record.SegmentNumber(name)
 	_, isCheckpoint := record.CheckpointOf(name)
 	return isSegment || isCheckpoint ||
-		slices.ContainsFunc([]string{asidePrefix, retiredPrefix, draftPrefix}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		slices.ContainsFunc([]string{asidePrefix, retiredPrefix, draftPrefix, record.ShadowPrefix}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 // remove removes files, and does not mind those that are gone.

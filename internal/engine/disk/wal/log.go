@@ -108,6 +108,7 @@ type Log struct {
 	half    int
 
 	tail
+	shadows
 	submitter
 	segments
 	checkpoints
@@ -269,18 +270,18 @@ func (l *Log) WantsFlush() bool {
 }
 
 // StartFlush begins to flush the blocks so far. No flush may be running.
-func (l *Log) StartFlush() { l.Disk.GoFlush(l.track(&l.flush, l.flushJob())) }
+func (l *Log) StartFlush() { l.Disk.GoFlush(l.track(&l.flush, l.flushJob(l.nextShadow()))) }
 
 // Flush flushes the blocks so far, on this thread. No flush may be running.
 func (l *Log) Flush() error {
 	if l.err == nil {
-		l.flush.err = l.flushJob()()
+		l.flush.err = l.flushJob(l.nextShadow())()
 		l.flushEnded(l.check(l.flush.err) == nil)
 	}
 	return l.err
 }
 
-func (l *Log) flushJob() func() error {
+func (l *Log) flushJob(shadow shadowWrite) func() error {
 	full := l.full
 	file := l.file
 	l.full = nil
@@ -289,7 +290,11 @@ func (l *Log) flushJob() func() error {
 	blocks := l.swapBuffers()
 	return func() error {
 		time.Sleep(l.FlushDelay)
-		if err := blocks.write(); isFull(err) {
+		err := blocks.write()
+		if err == nil {
+			_, err = shadow.file.WriteAt(shadow.pages, 0)
+		}
+		if isFull(err) {
 			return unwritten{err}
 		} else if err != nil {
 			return err
@@ -302,14 +307,25 @@ func (l *Log) flushJob() func() error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
-		for _, s := range full {
-			// From here on a reader can tell if the segments after this one are missing.
-			if err := s.file.Truncate(s.used); err != nil {
-				return err
-			}
+		if err := shadow.file.Sync(); err != nil {
+			return err
 		}
-		return nil
+		return truncate(full)
 	}
+}
+
+// truncate cuts full segments short, so that a reader can tell if those after them are missing.
+// A cut within a page would have the file system write that page again.
+func truncate(full []fullSegment) error {
+	for _, s := range full {
+		if !s.isLong {
+			continue
+		}
+		if err := s.file.Truncate(toPageEnd(s.used)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // unwritten is the error of a flush whose write found no room. The tail still has its blocks.
@@ -385,7 +401,7 @@ func (l *Log) Close() error {
 	}
 	l.closeScrubbed()
 	l.closeTail()
-	err := errors.Join(l.err, l.file.Close(), l.Receipt.sync(), removeAll(l.Disk, retiredPrefix))
+	err := errors.Join(l.err, l.file.Close(), l.dropShadows(), l.Receipt.sync(), removeAll(l.Disk, retiredPrefix))
 	for _, s := range l.full {
 		err = errors.Join(err, s.file.Close())
 	}

@@ -34,6 +34,7 @@ type recovery struct {
 	target Nodes
 	seen   *record.Witness
 	found  incident
+	view   *record.Shadowed // through which it reads the disk
 	folder *record.Folder
 	// unusable is the checkpoints that attempts have failed on. They keep their names until
 	// the disk is accepted, so that a start after a refusal finds the same evidence.
@@ -58,6 +59,9 @@ func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 	if r.receipted, err = r.Receipt.read(); err != nil {
 		return nil, nil, err
 	}
+	if r.view, err = record.ReadShadows(r.Disk); err != nil {
+		return nil, nil, err
+	}
 	for {
 		bad, err := r.attempt()
 		if err != nil {
@@ -75,7 +79,7 @@ func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 	}
 	states := r.bootStates()
 	if err := r.resume(); err != nil {
-		return nil, nil, errors.Join(r.check(err), r.closeFull())
+		return nil, nil, errors.Join(r.check(err), r.closeFull(), r.closeShadows())
 	}
 	r.witness = record.Witness{Log: r.header.Log, Place: r.place, Armed: make([]byte, (len(r.nodes)+7)/8)}
 	for slot, state := range states {
@@ -105,7 +109,7 @@ func (r *recovery) bootStates() []record.BootState {
 
 // attempt tries to recover from each node's last checkpoint. It writes nothing. If it names bad ones, another is needed.
 func (r *recovery) attempt() (bad []string, err error) {
-	r.folder, err = record.List(r.Disk)
+	r.folder, err = record.List(r.view)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 	"strconv"
 
@@ -86,13 +85,17 @@ func (r *recovery) cut() error {
 	if err := r.dropSegments(last.Number); err != nil {
 		return err
 	}
+	if err := r.keepSegments(last.Number); err != nil {
+		return err
+	}
+	if err := r.noteMended(); err != nil {
+		return err
+	}
+	slices.Sort(r.damaged)
 	for _, number := range slices.Compact(r.damaged) {
 		if err := r.found.copy(number); err != nil {
 			return err
 		}
-	}
-	if err := r.keepSegments(last.Number); err != nil {
-		return err
 	}
 	if err := r.voidTail(); err != nil {
 		return err
@@ -131,88 +134,6 @@ func (r *recovery) keepSegments(last int) error {
 	}
 	slices.Reverse(r.kept)
 	return nil
-}
-
-// voidTail has rewrite blank the length of the block at which the log is cut. If it was only
-// a read of that block that failed, a later one would follow it past the start of the next segment.
-func (r *recovery) voidTail() error {
-	const length = "\x00\x00\x00\x00"
-	in := r.reader
-	info, err := fs.Stat(r.Disk, record.SegmentName(in.Segment.Number))
-	if err == nil && !r.vouched && in.Offset()+int64(len(length)) <= info.Size() {
-		r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Offset(), bytes: length})
-	}
-	return err
-}
-
-// rewrite writes again the blocks that no flush is known to have covered, and flushes them.
-// The segments lack those that were read from the tail. For the others a flush alone would not do: when one fails, Linux marks its pages as clean and goes on
-// showing them, so that later flushes succeed while the disk still lacks them.
-func (r *recovery) rewrite() error {
-	err := r.closeFull() // of an earlier try
-	if err != nil {
-		return err
-	}
-	for i, s := range r.kept {
-		if r.endOf(i) < r.lastCheckpoint() {
-			continue
-		}
-		f, err := r.Disk.Write(record.SegmentName(s.number))
-		if err != nil {
-			return err
-		}
-		// The flush after the boots also truncates it, once the next header is on disk.
-		r.full = append(r.full, fullSegment{f, r.endOf(i) - s.start})
-		if err := r.rewriteBlocks(f, s.number); err != nil {
-			return err
-		}
-		if err := f.Sync(); err != nil {
-			clear(r.memory) // as after any failed flush, nothing can vouch for the disk
-			return r.check(err)
-		}
-	}
-	r.flushed = r.place.Position
-	r.flushing = r.flushed
-	return nil
-}
-
-func (r *recovery) rewriteBlocks(f File, segment int) error {
-	var run []byte // neighbouring blocks, which end at the offset to
-	var to int64
-	write := func() error {
-		if len(run) == 0 {
-			return nil
-		}
-		_, err := f.WriteAt(run, to-int64(len(run)))
-		run = run[:0]
-		return err
-	}
-	for _, b := range r.unflushed.blocks {
-		if b.segment != segment {
-			continue
-		}
-		if b.offset != to || len(run) >= pacedWrite {
-			if err := write(); err != nil {
-				return err
-			}
-		}
-		before := len(run)
-		var err error
-		run, err = b.appendTo(run, r.Disk)
-		if err != nil {
-			return err
-		}
-		to = b.offset + int64(len(run)-before)
-	}
-	return write()
-}
-
-func (r *recovery) closeFull() (err error) {
-	for _, s := range r.full {
-		err = errors.Join(err, s.file.Close())
-	}
-	r.full = nil
-	return err
 }
 
 // dropSegments removes the segments after a number that were never begun, and sets the others aside.
@@ -263,6 +184,9 @@ func (r *recovery) makingRoom(job func() error) error {
 // firstSegment makes the file for this process's first segment.
 func (r *recovery) firstSegment() (File, error) {
 	if err := r.lowerChecked(); err != nil {
+		return nil, err
+	}
+	if err := r.openShadows(); err != nil {
 		return nil, err
 	}
 	if err := r.Disk.SyncDir(); err != nil {

@@ -49,8 +49,9 @@ type keptSegment struct {
 }
 
 type fullSegment struct {
-	file File
-	used int64
+	file   File
+	used   int64
+	isLong bool // the file may go on after the page in which its blocks end
 }
 
 type retiredSegment struct {
@@ -168,7 +169,7 @@ func (l *Log) roll() {
 		l.wholeFrom = l.place.Position
 		l.due = 0
 	}
-	l.full = append(l.full, fullSegment{l.file, l.offset()})
+	l.full = append(l.full, fullSegment{l.file, l.offset(), true})
 	l.header.Boot = nil
 	l.header.Reused = l.spareUsed
 	l.enter(l.spareFile, l.header.Number+1, l.spareSize)

@@ -9,8 +9,8 @@ import (
 	"instep/internal/engine/process/blocking"
 )
 
-// The usual flush is one direct write to a file that has nothing else to flush. The Log's own thread can hand that to the
-// kernel as an asynchronous write with O_DSYNC, which ends when a write and an fdatasync would. No thread is woken for it.
+// The usual flush is one direct write to a segment that has nothing else to flush, and one to a shadow. The Log's own thread can hand
+// those to the kernel as asynchronous writes with O_DSYNC, which end when a write and an fdatasync would. No thread is woken for them.
 // Any other flush, and any that the kernel turns down, goes to the flusher. See journal/submitted-flushes.md.
 
 // submitter is the part of a Log that does so.
@@ -24,21 +24,40 @@ type submitter struct {
 // SubmitFlush is StartFlush, without a thread where that is possible. It may wait for the file system's journal.
 func (l *Log) SubmitFlush() {
 	r := l.filling.runs[0]
-	f, isReal := r.file.(*osFile)
+	f := submittable(r.file)
+	shadowFile := submittable(l.shadowFiles[0])
 	isOneWrite := len(l.full) == 0 && len(l.filling.runs) == 1 && r.end > r.first
 	// The kernel would wait for a write that makes the file longer.
 	isWithin := toPageEnd(l.offset()) <= l.header.Size
-	if l.Waker == 0 || l.refused || l.FlushDelay > 0 || !isReal || !isOneWrite || !isWithin || !f.direct || !f.synced {
+	if l.Waker == 0 || l.refused || l.FlushDelay > 0 || f == nil || shadowFile == nil || !isOneWrite || !isWithin {
 		l.StartFlush()
 		return
 	}
 	pages := l.filling.pages(r)
-	l.redo = l.track(&l.flush, l.flushJob())
+	shadow := l.nextShadow()
+	l.redo = l.track(&l.flush, l.flushJob(shadow))
 	l.submitted = f
-	if errno := l.kernel.Submit(f.fd, pages, r.offset, l.Waker); errno != 0 {
-		l.refused = errno != unix.EAGAIN || l.kernel.context == 0
-		l.redoSubmitted()
+	errno := l.kernel.Submit(f.fd, pages, r.offset, l.Waker)
+	if errno == 0 {
+		errno = l.kernel.Submit(shadowFile.fd, shadow.pages, 0, l.Waker)
 	}
+	if errno == 0 {
+		return
+	}
+	l.refused = errno != unix.EAGAIN || l.kernel.context == 0
+	if l.kernel.pending == 0 {
+		l.redoSubmitted()
+		return
+	}
+	l.kernel.outcome = unix.EAGAIN // the flusher takes over once the first write has ended
+}
+
+// submittable gives a file that takes direct writes and has nothing to flush, and otherwise nil.
+func submittable(file File) *osFile {
+	if f, isReal := file.(*osFile); isReal && f.direct && f.synced {
+		return f
+	}
+	return nil
 }
 
 // collectSubmitted ends the flush that the kernel has, if that is done or is to be waited for. It may pass it to the flusher.
@@ -53,16 +72,13 @@ func (l *Log) collectSubmitted(wait bool) {
 
 func (l *Log) endSubmitted(errno unix.Errno) {
 	switch {
-	case errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
-		l.refused = true
-		l.redoSubmitted()
-		return
-	case errno == unix.EAGAIN || errno == unix.EINTR || isFull(errno):
-		// The flusher writes every byte again, and its error tells a full disk from a failed flush.
-		l.redoSubmitted()
-		return
-	case errno != 0:
+	case isFinal(errno):
 		l.flush.err = &fs.PathError{Op: "flush", Path: l.submitted.Name(), Err: errno}
+	case errno != 0:
+		// The flusher writes every byte again, and its error tells a full disk from a failed flush.
+		l.refused = l.refused || isRefusal(errno)
+		l.redoSubmitted()
+		return
 	default:
 		l.flush.err = nil
 	}
@@ -75,10 +91,12 @@ func (l *Log) redoSubmitted() {
 	l.Disk.GoFlush(l.redo)
 }
 
-// KernelQueue is a context of Linux's asynchronous I/O, for one write at a time.
+// KernelQueue is a context of Linux's asynchronous I/O, for up to two writes at a time.
 // It must be on the heap, which does not move.
 type KernelQueue struct {
-	context uintptr // 0 until the first write
+	context uintptr    // 0 until the first write
+	pending int        // writes whose ends have not been collected
+	outcome unix.Errno // of the others since the last Result
 	request ioRequest
 	list    [1]*ioRequest
 	event   ioEvent
@@ -87,7 +105,7 @@ type KernelQueue struct {
 
 // ioRequest is struct iocb, on a little-endian machine.
 type ioRequest struct {
-	_                    uint64
+	data                 uint64
 	_, writeFlags        uint32
 	operation, _         uint16
 	fd                   uint32
@@ -98,7 +116,7 @@ type ioRequest struct {
 
 // ioEvent is struct io_event.
 type ioEvent struct {
-	_, _      uint64
+	data, _   uint64
 	result, _ int64
 }
 
@@ -108,48 +126,73 @@ const ioWrite, ioSignalsEventFD = 1, 1
 // Submit starts a durable write of memory that is not Go's. The kernel writes to an eventfd at its end.
 func (q *KernelQueue) Submit(fd int, p []byte, offset int64, eventFD int) unix.Errno {
 	if q.context == 0 {
-		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 2, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 			return errno
 		}
 	}
 	q.request = ioRequest{
-		operation: ioWrite, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, fd: uint32(fd),
+		data: uint64(len(p)), operation: ioWrite, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, fd: uint32(fd),
 		memory: uint64(uintptr(unsafe.Pointer(&p[0]))), size: uint64(len(p)), offset: uint64(offset),
 		flags: ioSignalsEventFD, eventFD: uint32(eventFD),
 	}
 	q.list[0] = &q.request
 	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.list)))
+	if errno == 0 {
+		q.pending++
+	}
 	return errno
 }
 
-// Result gives the outcome of the write once it has ended. That of a short write is EAGAIN.
-func (q *KernelQueue) Result(wait bool) (_ unix.Errno, ended bool) {
+// Result gives the outcome of the writes once all have ended. That of a short write is EAGAIN.
+func (q *KernelQueue) Result(wait bool) (outcome unix.Errno, ended bool) {
 	call, timeout := unix.RawSyscall6, &q.noTime
 	if wait {
 		call, timeout = blocking.Syscall6, nil
 	}
-	for {
+	for q.pending > 0 {
 		n, _, errno := call(unix.SYS_IO_GETEVENTS, q.context, 1, 1, uintptr(unsafe.Pointer(&q.event)), uintptr(unsafe.Pointer(timeout)), 0)
 		switch {
 		case errno == unix.EINTR:
 		case errno != 0:
-			q.close() // that waits for the write, whose outcome is unknown
+			q.close() // that waits for the writes, whose outcome is unknown
 			return unix.EIO, true
 		case n == 0:
 			return 0, false
-		case q.event.result < 0:
-			return unix.Errno(-q.event.result), true
-		case uint64(q.event.result) < q.request.size:
-			return unix.EAGAIN, true
 		default:
-			return 0, true
+			q.collect()
 		}
 	}
+	outcome = q.outcome
+	q.outcome = 0
+	return outcome, true
 }
+
+// collect notes the end of a write. An error that is final outweighs one that is not.
+func (q *KernelQueue) collect() {
+	q.pending--
+	var errno unix.Errno
+	if q.event.result < 0 {
+		errno = unix.Errno(-q.event.result)
+	} else if uint64(q.event.result) < q.event.data {
+		errno = unix.EAGAIN
+	}
+	if errno != 0 && !isFinal(q.outcome) {
+		q.outcome = errno
+	}
+}
+
+// isFinal reports whether a submitted write has failed as a flush does, so that it must not be tried again.
+func isFinal(errno unix.Errno) bool {
+	return errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR && !isRefusal(errno) && !isFull(errno)
+}
+
+func isRefusal(errno unix.Errno) bool { return errno == unix.EINVAL || errno == unix.EOPNOTSUPP }
 
 func (q *KernelQueue) close() {
 	if q.context != 0 {
 		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // it fails only for a context that does not exist
 	}
 	q.context = 0
+	q.pending = 0
+	q.outcome = 0
 }

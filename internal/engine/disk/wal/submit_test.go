@@ -85,7 +85,7 @@ func (s *submitting) await() {
 	}
 }
 
-// mustBeInFiles reads the segments without the tail.
+// mustBeInFiles reads the segments and the shadows, without the tail.
 func (s *submitting) mustBeInFiles() {
 	s.t.Helper()
 	folder, err := record.List(os.DirFS(s.dir))
@@ -100,6 +100,11 @@ func (s *submitting) mustBeInFiles() {
 	}
 	if s.must(in.Err()); read.String() != s.written.String() {
 		s.t.Fatalf("the files have %d bytes of events, which are not the %d that were flushed", read.Len(), s.written.Len())
+	}
+	view, err := record.ReadShadows(os.DirFS(s.dir))
+	s.must(err)
+	if !slices.ContainsFunc(view.Of(in.Segment.Number), func(shadow record.Shadow) bool { return shadow.End() == in.Offset() }) {
+		s.t.Fatal("no shadow has the last page")
 	}
 }
 
@@ -130,8 +135,11 @@ func (s *submitting) failWith(errno unix.Errno) {
 	s.kernel.Result(true)
 	f, err := os.OpenFile(s.submitted.Name(), os.O_WRONLY, 0)
 	s.must(err)
-	_, err = f.WriteAt(make([]byte, s.kernel.request.size), int64(s.kernel.request.offset))
+	written := s.other.runs[0]
+	_, err = f.WriteAt(make([]byte, len(s.other.pages(written))), written.offset)
 	s.must(errors.Join(err, f.Close()))
+	_, err = s.shadowFiles[1].WriteAt(new([shadowSize]byte)[:], 0)
+	s.must(err)
 	s.endSubmitted(errno)
 }
 

@@ -3,9 +3,12 @@ package wal
 import (
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"instep/internal/engine/disk/record"
 )
 
 // maxUnflushedHeld is how many bytes of unflushed blocks recovery keeps in memory. A host whose
@@ -54,9 +57,35 @@ func (u *unflushed) dropUpTo(flushed int64) {
 	}
 }
 
+func (b rawBlock) length() int64 { return max(b.size, int64(len(b.bytes))) }
+
+// segmentBlocks goes through the unflushed blocks of one segment.
+type segmentBlocks struct {
+	disk    fs.FS
+	left    []rawBlock
+	current record.Shadow // the last that was loaded
+}
+
+func (u *unflushed) of(segment int, disk fs.FS) *segmentBlocks {
+	return &segmentBlocks{disk: disk, left: slices.DeleteFunc(slices.Clone(u.blocks), func(b rawBlock) bool { return b.segment != segment })}
+}
+
+// cover puts the blocks' bytes in their places in a piece of the segment. Each piece must follow the last.
+func (s *segmentBlocks) cover(piece []byte, at int64) (err error) {
+	s.current.Cover(piece, at)
+	for ; len(s.left) > 0 && s.left[0].offset < at+int64(len(piece)); s.left = s.left[1:] {
+		s.current.Offset = s.left[0].offset
+		if s.current.Bytes, err = s.left[0].appendTo(s.current.Bytes[:0], s.disk); err != nil {
+			return err
+		}
+		s.current.Cover(piece, at)
+	}
+	return nil
+}
+
 // appendTo appends the block's bytes to run. If they were let go, it takes them from their
 // source. After a failed flush the kernel may have dropped them since they were replayed.
-func (b rawBlock) appendTo(run []byte, disk Disk) ([]byte, error) {
+func (b rawBlock) appendTo(run []byte, disk fs.FS) ([]byte, error) {
 	if b.size == 0 {
 		return append(run, b.bytes...), nil
 	}

@@ -1,0 +1,158 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"math"
+
+	"instep/internal/engine/disk/record"
+)
+
+// rewritePiece is how much of a segment recovery writes again at a time.
+const rewritePiece = 2 << 20
+
+// voidTail has rewrite blank the length of the block at which the log is cut. If it was only
+// a read of that block that failed, a later one would follow it past the start of the next segment.
+func (r *recovery) voidTail() error {
+	const length = "\x00\x00\x00\x00"
+	in := r.reader
+	info, err := fs.Stat(r.Disk, record.SegmentName(in.Segment.Number))
+	if err == nil && !r.vouched && in.Offset()+int64(len(length)) <= info.Size() {
+		r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Offset(), bytes: length})
+	}
+	return err
+}
+
+// noteMended counts the segments as damaged that lack what their shadows have.
+func (r *recovery) noteMended() error {
+	for i, segment := range r.kept {
+		for _, s := range r.view.Of(segment.number) {
+			stored, err := record.ReadRange(r.Disk, record.SegmentName(s.Segment), s.Offset, min(s.End(), r.endOf(i)-segment.start))
+			if err != nil {
+				return err
+			}
+			if !bytes.HasPrefix(s.Bytes, stored) {
+				r.damaged = append(r.damaged, s.Segment)
+			}
+		}
+	}
+	return nil
+}
+
+// rewrite writes again the blocks that no flush is known to have covered, and what shadows have, and flushes them.
+// The segments lack those that were read from the tail. For the others a flush alone would not do: when one fails,
+// Linux marks its pages as clean and goes on showing them, so that later flushes succeed while the disk still lacks them.
+func (r *recovery) rewrite() error {
+	err := r.closeFull() // of an earlier try
+	if err != nil {
+		return err
+	}
+	for i, s := range r.kept {
+		used := r.endOf(i) - s.start
+		from, to := r.doubtful(s.number, used)
+		if r.endOf(i) < r.lastCheckpoint() && from >= to {
+			continue
+		}
+		if err := r.rewriteSegment(s.number, from, to, used); err != nil {
+			return err
+		}
+	}
+	r.flushed = r.place.Position
+	r.flushing = r.flushed
+	return nil
+}
+
+// doubtful gives the whole pages of a segment that rewrite must write. The log has its first used bytes.
+func (r *recovery) doubtful(segment int, used int64) (from, to int64) {
+	from = math.MaxInt64
+	for _, b := range r.unflushed.blocks {
+		if b.segment == segment {
+			from = min(from, b.offset)
+			to = max(to, b.offset+b.length())
+		}
+	}
+	for _, s := range r.view.Of(segment) {
+		if s.Offset < used {
+			from = min(from, s.Offset)
+			to = max(to, min(s.End(), used))
+		}
+	}
+	return from &^ (pageSize - 1), toPageEnd(to)
+}
+
+func (r *recovery) rewriteSegment(number int, from, to, used int64) error {
+	name := record.SegmentName(number)
+	info, err := fs.Stat(r.Disk, name)
+	if err != nil {
+		return err
+	}
+	f, err := r.Disk.Write(name)
+	if err != nil {
+		return err
+	}
+	// The flush after the boots also truncates it, once the next header is on disk.
+	r.full = append(r.full, fullSegment{f, used, max(to, info.Size()) > toPageEnd(used)})
+	if from >= to {
+		return r.syncSegment(f)
+	}
+	blocks := r.unflushed.of(number, r.view)
+	for ; from < to; from += rewritePiece {
+		piece := make([]byte, min(to-from, rewritePiece))
+		stored, err := record.ReadRange(r.view, name, from, min(from+int64(len(piece)), used))
+		if err != nil {
+			return err
+		}
+		copy(piece, stored)
+		if err := blocks.cover(piece, from); err != nil {
+			return err
+		}
+		if err := r.overwrite(f, record.Shadow{Segment: number, Branch: r.branchOf(number), Offset: from, Bytes: piece}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recovery) branchOf(number int) uint64 {
+	for i := range r.folder.Segments {
+		if s := &r.folder.Segments[i]; s.Number == number {
+			return s.BranchID()
+		}
+	}
+	return 0
+}
+
+// overwrite writes pages of a segment durably. They may hold what was acknowledged, so a new shadow has them meanwhile.
+func (r *recovery) overwrite(f File, s record.Shadow) error {
+	name := record.ShadowName(r.view.Next)
+	r.view.Next++
+	if err := writeFile(r.Disk, name, s.Encode(nil)); err != nil {
+		return err
+	}
+	if err := r.Disk.SyncDir(); err != nil {
+		return err
+	}
+	if _, err := f.WriteAt(s.Bytes, s.Offset); err != nil {
+		return err
+	}
+	if err := r.syncSegment(f); err != nil {
+		return err
+	}
+	return r.Disk.Remove(name)
+}
+
+func (r *recovery) syncSegment(f File) error {
+	if err := f.Sync(); err != nil {
+		return r.check(failedFlush{err})
+	}
+	return nil
+}
+
+func (r *recovery) closeFull() (err error) {
+	for _, s := range r.full {
+		err = errors.Join(err, s.file.Close())
+	}
+	r.full = nil
+	return err
+}
