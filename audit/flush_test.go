@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 	"unsafe"
@@ -114,12 +113,7 @@ func TestFailedFlush(t *testing.T) {
 		v := newThinVolume(t)
 		r := newTrial(newCluster(t, layout, map[string]int{"node": 1, "host": 2}[layout]))
 		r.load.values = func() string { return r.load.fresh() } // Small flushes get segments of zeros, which have blocks to unback.
-		r.end(syscall.SIGINT, r.all()...)
-		for _, h := range r.hosts {
-			moved := filepath.Join(v.mount, filepath.Base(h.data))
-			must(t, exec.Command("mv", h.data, moved).Run())
-			must(t, os.Symlink(moved, h.data))
-		}
+		r.moveData(v.mount)
 		failOn := func(n int) func(*trial) {
 			return func(r *trial) { r.failFlushes(v, r.h[:n]) }
 		}
