@@ -156,7 +156,8 @@ func TestLostMachines(t *testing.T) {
 type liveVerdict struct {
 	Result    string
 	Gaps      int
-	LostTails int `json:"lost_tails"`
+	LostTails int     `json:"lost_tails"`
+	Behind    float64 `json:"behind_seconds"`
 }
 
 func (c *cluster) liveVerdict() liveVerdict {

@@ -166,7 +166,8 @@ func TestCheckerBackBeforeItsHost(t *testing.T) {
 	together(t)
 	r := newTrial(planCluster(t, design, true))
 	r.watchVerdict(noGap)
-	r.inflictAll([]fault{{"a checker's machine loses power", func(r *trial) {
+	held := 0
+	cut := fault{"a checker's machine loses power", func(r *trial) {
 		checkers := slices.DeleteFunc(r.all(), func(h int) bool {
 			said, err := os.ReadFile(filepath.Join(r.dir, "logs", fmt.Sprintf("checker-m%d.log", h)))
 			must(t, err)
@@ -175,10 +176,16 @@ func TestCheckerBackBeforeItsHost(t *testing.T) {
 		h := pick(checkers...)
 		r.awaitCopies()
 		r.cutPower(h)
-		if !r.startSlowly(8*time.Second, h) {
-			t.Log("the host was too quick to be held up")
+		if r.startSlowly(8*time.Second, h) {
+			held++
 		}
-	}}}, pickByLength(1, 4))
+	}}
+	for held < pickByLength(1, 4) {
+		if r.inflicted-held == 20 {
+			t.Fatal("the record proves too little: 20 hosts were too quick to be held up")
+		}
+		r.inflictAll([]fault{cut}, 1)
+	}
 	r.conclude()
 	r.mustVerify(func(v verdict) bool { return v.Result == "pass" })
 }
