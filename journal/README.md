@@ -179,6 +179,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [The figures of release 0.3.0](figures-0.3.0.md)
 - [Release 0.2.0 beside the work on 0.3.0](figures-during-0.3.0.md)
 - [Failover and sick machines](failover-runs.md)
+- [Tests that had been eased, or never ran](eased-tests.md)
 
 ## Exact rules that the manual leaves out
 
