@@ -145,6 +145,9 @@ func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin
 
 // checkRestart reads the cluster file as the next start would.
 func (s *server) checkRestart() error {
+	if s.callers != nil {
+		return errors.New("it is embedded in a program, which alone can start it")
+	}
 	c, err := deploy.Load(s.machine.Dir)
 	if err != nil {
 		return err

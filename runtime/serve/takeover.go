@@ -63,10 +63,15 @@ func (s *server) takeOver(ctx context.Context) error {
 	}
 	changed := written != nil && !record.SameSchema(written, s.config.Design.Schema)
 	folder := versions.Folder{Cluster: c}
+	// The tool judges only what it installs, and a program can be built with any design.
+	if due := cmp.Or(folder.Chosen(id).Hash, folder.Installed()); s.callers != nil && due != "" && due != s.config.Design.Schema.Hash {
+		return fmt.Errorf("the program is built with another version of the design than the cluster in %s has; "+
+			"give the cluster this one with \"instep upgrade --stop\", or emit the cluster's own with the instep that installed it", c.Dir)
+	}
 	rolling := written != nil && folder.MayRunBeside(written.Hash)
 	if changed && folder.Chosen(id).Hash == "" { // or else becomeChosen has rehearsed
 		try := rehearse
-		if c.Hosts[id].Machine == "" && (!c.Hosts[id].Embedded || folder.Installed() == s.config.Design.Schema.Hash) {
+		if c.Hosts[id].Machine == "" {
 			try = tryConversion // the tool has judged the change, and has then ended any upgrade that was under way
 		}
 		if err := try(s.config); err != nil {

@@ -61,23 +61,27 @@ func (f *Folder) approve(ctx context.Context, source, target *version, o Upgrade
 	return runs, err
 }
 
-// approveRestart requires that a build passes the check of a full stop, if the folder has other designs.
+// approveRestart requires that a build fits the cluster, and passes the check of a full stop, if the folder has other designs or their data.
 func (f *Folder) approveRestart(ctx context.Context, o Options, built *build.Result) (runs []mixed.Run, err error) {
-	if o.Build.Unchecked {
+	others := slices.DeleteFunc(f.versionsInUse(), func(hash string) bool { return hash == built.Schema.Hash })
+	if len(others) == 0 {
 		return nil, nil
 	}
 	target, err := builtVersion(o, built)
 	if err != nil {
 		return nil, err
 	}
-	from, to := f.versions().UnderWay()
-	for _, hash := range slices.Compact([]string{f.versions().Installed(), from, to}) {
-		if hash == "" || hash == target.hash() {
-			continue
-		}
+	for _, hash := range others {
 		source, err := f.storedVersion(ctx, hash)
-		if err != nil {
+		if err != nil && !o.Build.Unchecked {
 			return nil, &Unapproved{Reason: "the cluster's design cannot be read, to judge the change: " + err.Error()}
+		} else if err != nil {
+			source = target // it must still fit the layout
+		}
+		if err := f.requirePlaces(source, target); err != nil {
+			return nil, err
+		} else if o.Build.Unchecked {
+			continue
 		}
 		if err := requireStorage(source.Schema, target.Schema); err != nil {
 			return nil, err
@@ -88,6 +92,22 @@ func (f *Folder) approveRestart(ctx context.Context, o Options, built *build.Res
 		}
 	}
 	return runs, nil
+}
+
+// versionsInUse gives the installed version, those of an upgrade that is under way, and those of the data that is here.
+// A host that has not run since the last change still has data of the one before.
+func (f *Folder) versionsInUse() (hashes []string) {
+	from, to := f.versions().UnderWay()
+	all := []string{f.versions().Installed(), from, to}
+	for id := range f.Hosts {
+		all = append(all, f.writtenBy(id))
+	}
+	for _, hash := range all {
+		if hash != "" && !slices.Contains(hashes, hash) {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
 }
 
 // checkChange requires that the mixed model passes, or has passed.

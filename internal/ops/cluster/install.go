@@ -273,6 +273,20 @@ func (in *installation) rehearse(ctx context.Context) error {
 	return nil
 }
 
+// convertEmbedded gives the installed design the data of embedded hosts, whose programs may not run before the next change.
+func (f *Folder) convertEmbedded(ctx context.Context) error {
+	if from, _ := f.versions().UnderWay(); from != "" || !f.Local() {
+		return nil
+	}
+	behind := map[int]string{}
+	for _, h := range f.Hosts {
+		if hash := f.writtenBy(h.ID); h.Embedded && hash != "" && hash != f.versions().Installed() && !f.Running(h.ID) {
+			behind[h.ID] = hash
+		}
+	}
+	return f.runForHosts(ctx, f.Binary(), "settle", behind)
+}
+
 // runForHosts runs a command of a node binary for each of some hosts.
 func (f *Folder) runForHosts(ctx context.Context, binary, command string, hosts map[int]string) error {
 	var all errgroup.Group

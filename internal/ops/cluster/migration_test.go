@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -12,9 +11,7 @@ import (
 
 	"instep/gateway/jsonport"
 	"instep/internal/compile/build"
-	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
-	"instep/internal/selftest/porttest"
 )
 
 const inCents = `
@@ -45,10 +42,7 @@ func purseDesign(t *testing.T, settings string, edits ...string) *project.Projec
 
 func newPurse(t *testing.T) purse {
 	t.Parallel()
-	o := Options{Dir: t.TempDir(), Build: build.Options{Project: purseDesign(t, ""), Unchecked: true}, Plan: deploy.Plan{Port: porttest.Reserve(t)}}
-	p := purse{must(Up(t.Context(), o)), t, 0}
-	t.Cleanup(func() { _ = p.Remove(context.Background()) })
-	return p
+	return upPurse(t, purseDesign(t, ""))
 }
 
 func (p purse) pay(amount int, want string) {

@@ -14,6 +14,7 @@ import (
 	"instep/internal/engine/clients/quota"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/model/project"
 	"instep/runtime/schema"
 )
 
@@ -29,11 +30,9 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 		p.Layout = cmp.Or(p.Layout, deploy.NodeLayout)
 		p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(quota.Cores(), p.Groups)))
 	}
-	for _, r := range built.Schema.Resources {
-		if o.Build.Project.Listens(r.Name, r.Kind == "port") {
-			p.Ports++
-			p.Routed = p.Routed || o.Build.Project.Resources[r.Name].TakesCommands()
-		}
+	for _, name := range listening(built.Schema, o.Build.Project) {
+		p.Ports++
+		p.Routed = p.Routed || o.Build.Project.Resources[name].TakesCommands()
 	}
 	for p.Port = cmp.Or(p.Port, deploy.DefaultPort); ; p.Port += 100 {
 		c, err := deploy.Place(p)
@@ -57,15 +56,30 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 // markHosts finds the hosts that are forgetful, and those that run one of the embedded processes.
 func markHosts(c *deploy.Cluster, s *schema.Schema, embedded []string) error {
 	for _, n := range c.Nodes {
-		role := s.Roles[s.Nodes[n.Index].Role]
 		h := &c.Hosts[n.Host]
 		h.Forgetful = h.Forgetful || machine.Forgets(s, n.Index)
-		h.Embedded = slices.ContainsFunc(role.Steps, func(step schema.Step) bool { return slices.Contains(embedded, step.Process) })
+		h.Embedded = isEmbedded(s, n.Index, embedded)
 		if h.Embedded && c.Layout != deploy.NodeLayout {
 			return errors.New("a design with embedded processes needs the node layout")
 		}
 	}
 	return nil
+}
+
+// isEmbedded reports whether the node of some index runs one of the embedded processes.
+func isEmbedded(s *schema.Schema, index int, embedded []string) bool {
+	steps := s.Roles[s.Nodes[index].Role].Steps
+	return slices.ContainsFunc(steps, func(step schema.Step) bool { return slices.Contains(embedded, step.Process) })
+}
+
+// listening names the resources that have an address for clients, in the order of those.
+func listening(s *schema.Schema, p *project.Project) (names []string) {
+	for _, r := range s.Resources {
+		if p.Listens(r.Name, r.Kind == "port") {
+			names = append(names, r.Name)
+		}
+	}
+	return names
 }
 
 const lastDefaultPort = 30000

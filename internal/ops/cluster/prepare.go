@@ -79,7 +79,7 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		err = f.install(ctx, o, built)
 	}
 	if err == nil && built != nil && f.versions().Installed() == built.Schema.Hash {
-		err = f.NoteDesign(built.Schema, f.allHosts()...)
+		err = errors.Join(f.NoteDesign(built.Schema, f.allHosts()...), f.convertEmbedded(ctx))
 	}
 	if err != nil {
 		unlock()

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"instep/internal/engine/process/admin"
 )
 
-// Restart restarts every host, or those of some machines, without a stop in
+// Restart restarts every host, or those of some machines, but for embedded ones, without a stop in
 // service. Hosts that share no group go together. Each round starts only when
 // the groups that it touches are whole, and may take up to timeout.
 func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Duration, progress func(string, ...any)) (int, error) {
@@ -26,9 +27,12 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 		}
 	}
 	for _, h := range f.Hosts {
-		if len(machines) == 0 || slices.Contains(machines, h.Machine) {
+		if !h.Embedded && (len(machines) == 0 || slices.Contains(machines, h.Machine)) {
 			hosts = append(hosts, h.ID)
 		}
+	}
+	if len(hosts) == 0 {
+		return 0, errors.New("nothing was restarted, since these hosts are embedded; restart their programs")
 	}
 	if host := f.firstRemembered(hosts); host >= 0 {
 		return 0, fmt.Errorf("nothing was restarted, since "+wouldBeRevived+"; stop all hosts with \"instep down\", and start them again", host)
@@ -106,7 +110,9 @@ func (f *Folder) restartTogether(ctx context.Context, hosts []int, timeout time.
 	defer cancel()
 	groups := f.groupsOn(hosts...)
 	whole := func(s *Status) (bool, error) {
-		return !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Well() && !n.failed && slices.Contains(groups, n.Group) }), nil
+		return !slices.ContainsFunc(s.Nodes, func(n Node) bool {
+			return !n.Well() && !n.failed && !n.Embedded && slices.Contains(groups, n.Group)
+		}), nil
 	}
 	before, err := f.await(ctx, whole)
 	if err != nil {

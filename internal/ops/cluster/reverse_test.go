@@ -15,7 +15,6 @@ import (
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
-	"instep/internal/engine/process/machine"
 	"instep/internal/model/project"
 	"instep/internal/selftest/porttest"
 )
@@ -109,32 +108,18 @@ func TestAFirstUpgradeThatAHostRefusesIsReversed(t *testing.T) {
 
 func TestAnEmbeddedNodesMigrationIsReversed(t *testing.T) {
 	t.Parallel()
-	design := func(settings string) *project.Project {
-		p := purseDesign(t, settings)
-		p.Embedded = []string{"Machine"}
-		return p
-	}
-	o := Options{Dir: t.TempDir(), Build: build.Options{Project: design(""), Unchecked: true}, Plan: deploy.Plan{Port: porttest.Reserve(t)}}
-	p := purse{must(Up(t.Context(), o)), t, 0}
-	t.Cleanup(func() { _ = p.Remove(context.Background()) })
-	// The folder's binary stands for the user's program.
-	run := func(do func()) {
-		noError(t, p.Start(0))
-		defer func() { noError(t, p.Stop(context.Background(), machine.Halt, machine.HostLock(0))) }()
-		eventually(t, "the node ran", func() bool { return p.Status(t.Context()).Nodes[0].Up() })
-		do()
-	}
-	run(func() { p.pay(1, "<<1, {0, 1}, FALSE, 1>>") })
-	p.change(design(inCents), false, "")
-	run(func() { p.pay(99, "<<199, {0, 99}, FALSE, 2>>") })
+	p := upPurse(t, embeddedPurse(t, ""))
+	p.asProgram(func() { p.pay(1, "<<1, {0, 1}, FALSE, 1>>") })
+	p.change(embeddedPurse(t, inCents), false, "")
+	p.asProgram(func() { p.pay(99, "<<199, {0, 99}, FALSE, 2>>") })
 	p.change(nil, false, "would lose data")
-	p.change(design(""), false, "keep earlier migrations")
-	run(func() {
+	p.change(embeddedPurse(t, ""), false, "keep earlier migrations")
+	p.asProgram(func() {
 		p.pay(1, "<<200, {0, 1}, FALSE, 3>>")
 		p.change(nil, true, "still runs")
 	})
 	p.change(nil, false, "")
-	run(func() { p.pay(0, "<<2, {0, 1}, FALSE, 3>>") })
+	p.asProgram(func() { p.pay(0, "<<2, {0, 1}, FALSE, 3>>") })
 }
 
 func TestWhetherAHostIsForgetfulFollowsItsDesign(t *testing.T) {

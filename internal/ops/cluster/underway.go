@@ -37,9 +37,15 @@ func (f *Folder) dataVersion(ctx context.Context, s *Status, id int) string {
 		has, _ := f.admin.Versions(ctx, id) // without an answer it is not known
 		return has.Written
 	case f.Local() && !f.Running(id):
-		if written, _ := host.WrittenBy(os.DirFS(f.DataDir(id))); written != nil {
-			return written.Hash
-		}
+		return f.writtenBy(id)
+	}
+	return ""
+}
+
+// writtenBy gives the version of a host's data in this folder, or "" if there is none that can be read.
+func (f *Folder) writtenBy(id int) string {
+	if written, _ := host.WrittenBy(os.DirFS(f.DataDir(id))); written != nil {
+		return written.Hash
 	}
 	return ""
 }

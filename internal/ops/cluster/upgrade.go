@@ -320,7 +320,9 @@ func (f *Folder) embeds() bool {
 // requireFit refuses what can be seen to fail before any host is touched.
 func (f *Folder) requireFit(source, target *version, stop bool) error {
 	const embedded = "some hosts are embedded in other programs, which instep cannot replace"
-	if f.embeds() && f.Local() {
+	if err := f.requirePlaces(source, target); err != nil {
+		return err
+	} else if f.embeds() && f.Local() {
 		return &NeedsStop{Reason: embedded}
 	} else if f.embeds() {
 		return errors.New(embedded + "; stop every machine, and give each the design with instep plan. To go back, add a migration that undoes the last")
