@@ -99,7 +99,7 @@ type Route struct {
 	Back   bool    // migrations are undone
 	Stages []Stage
 
-	end        *Schema
+	start, end *Schema
 	migrations []Migration // those of the stages
 }
 
@@ -118,7 +118,7 @@ func RouteBetween(from, to *Schema) (Route, error) {
 			return Route{}, fmt.Errorf("the data has been through migration %s, and this design has %s in its place; keep earlier migrations in instep.toml, and add new ones after them", m.Name, other)
 		}
 	}
-	route := Route{Owner: to, end: to, migrations: slices.Concat(from.Migrations[shared:], to.Migrations[shared:])}
+	route := Route{Owner: to, start: from, end: to, migrations: slices.Concat(from.Migrations[shared:], to.Migrations[shared:])}
 	for _, m := range to.Migrations[shared:] {
 		route.Stages = append(route.Stages, Stage{m.Name, m.Forward, append(readBy(m.Forward), m.Drops...)})
 	}
@@ -130,14 +130,37 @@ func RouteBetween(from, to *Schema) (Route, error) {
 	return route, nil
 }
 
-// RequireWhole refuses a way back that would leave a variable of the earlier design without its data, or with another meaning.
+// RequireWhole refuses a way back that would leave a variable of the earlier design without its data, or with another meaning,
+// and a way forward on which a rule would not read what its author saw.
 func (r Route) RequireWhole() error {
 	if !r.Back {
-		return nil
+		return r.requireFieldsLast()
 	}
 	for _, m := range r.migrations {
 		if err := m.requireWayBack(r.Owner, r.end); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// requireFieldsLast refuses a rule that may read records after another migration has added fields.
+// Records gain fields by the types of a design, so only at the end of a route.
+func (r Route) requireFieldsLast() error {
+	adder := ""
+	made := map[string]bool{} // by a rule, which may make records of anything
+	for _, m := range r.migrations {
+		for _, name := range readBy(m.Forward) {
+			if adder != "" && (made[name] || r.start.hasStored(name, (*Type).HasRecords)) {
+				return fmt.Errorf("migration %s reads %s, whose records would not yet have the fields of migration %s; "+
+					"change to a design with %[3]s before this one, or make one migration of the two", m.Name, name, adder)
+			}
+		}
+		for _, rule := range m.Forward {
+			made[rule.Var] = true
+		}
+		if len(m.Fields) > 0 {
+			adder = m.Name
 		}
 	}
 	return nil
@@ -189,8 +212,12 @@ func (r Route) Disputes(field string) bool {
 
 // Stores reports whether some node has a durable variable of this name.
 func (s *Schema) Stores(name string) bool {
+	return s.hasStored(name, func(*Type) bool { return true })
+}
+
+func (s *Schema) hasStored(name string, ofType func(*Type) bool) bool {
 	return slices.ContainsFunc(s.Roles, func(r Role) bool {
-		return slices.ContainsFunc(r.Vars, func(v Var) bool { return v.Durable && v.Name == name })
+		return slices.ContainsFunc(r.Vars, func(v Var) bool { return v.Durable && v.Name == name && ofType(v.Type) })
 	})
 }
 

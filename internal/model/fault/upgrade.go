@@ -79,13 +79,16 @@ func (m *model) mirrorOldSteps() {
 // mirror gives an old node's variables of the new design the values that its own stand for.
 func (m *model) mirror(n *node) (body stmts) {
 	x := m.mixing
-	made := m.migrated(n)
+	made := m.migrated(n, m.heldBy)
+	alone := m.migrated(n, m.storedBy)
 	for _, now := range m.layout.Vars(n.role) {
 		if slices.Contains(x.copies, now) {
 			continue
 		}
 		source := made[now.Short]
-		if source == nil || !survives(now) {
+		if source != nil && survives(now) {
+			body = append(body, m.requireOwnParts(n, now, source, alone[now.Short])...)
+		} else {
 			source = nil
 			if i := slices.IndexFunc(x.copies, func(v *ir.Var) bool { return x.mirrors[v] == now }); i >= 0 && x.copies[i].Process == now.Process {
 				source = m.heldBy(n, x.copies[i])
@@ -101,16 +104,62 @@ func (m *model) mirror(n *node) (body stmts) {
 				part = s.partOf(fitted)
 			}
 			// A write that changes nothing would still ask for a flush.
-			differ := func(pair value.Value) value.Value {
-				return value.Bool(pair.Items()[0].Digest() != pair.Items()[1].Digest())
-			}
-			body = append(body, when(Native("Differ", differ, tuple(s.get(), part)), s.set(part)))
+			body = append(body, when(differ(tuple(s.get(), part)), s.set(part)))
 		}
 	}
 	return body
 }
 
-// heldBy is a node's value of a variable. Of a global, a real node holds the whole.
+// requireOwnParts fails if a node's part of v is not the same when it is migrated from all nodes' data, and from its own.
+func (m *model) requireOwnParts(n *node, v *ir.Var, fromAll, fromOwn *ir.Expr) (body stmts) {
+	if !slices.ContainsFunc(ir.Mentions(fromAll), func(read *ir.Var) bool { return m.ownParts(n, read) != nil }) {
+		return nil
+	}
+	why := str("the migration of " + v.Short + " reads another node's part of a variable, and a node has only its own")
+	pos := fromAll.Def.Body.Pos
+	for _, s := range m.slots(n, func(other *ir.Var) bool { return other == v }) {
+		both := tuple(fromAll, fromOwn)
+		if v.Process == nil {
+			both = tuple(s.partOf(fromAll), s.partOf(fromOwn))
+		}
+		body = append(body, &ir.Assert{Cond: &ir.Expr{Op: ir.OpAssert, Pos: pos, Args: []*ir.Expr{op(ir.OpNot, differ(both)), why}}})
+	}
+	return body
+}
+
+// differ tells whether the two values of a pair differ, whatever their kinds.
+func differ(pair *ir.Expr) *ir.Expr {
+	return Native("Differ", func(pair value.Value) value.Value {
+		return value.Bool(pair.Items()[0].Digest() != pair.Items()[1].Digest())
+	}, pair)
+}
+
+// ownParts gives a node's parts of a global of which each node has its own, or else nil.
+func (m *model) ownParts(n *node, v *ir.Var) []slot {
+	parts := m.slots(n, func(other *ir.Var) bool { return other == v })
+	if v.Process != nil || len(parts) == 0 || parts[0].key == nil || parts[0].v != v {
+		return nil
+	}
+	return parts
+}
+
+// storedBy is what a real node has of a variable. The other nodes' parts of a global keep their initial values there.
+func (m *model) storedBy(n *node, v *ir.Var) *ir.Expr {
+	parts := m.ownParts(n, v)
+	if parts == nil {
+		return m.heldBy(n, v)
+	}
+	stored := asAtFirst(v.Init)
+	if v.InitIn {
+		stored = Native("Any", func(set value.Value) value.Value { return set.Items()[0] }, stored)
+	}
+	for _, s := range parts {
+		stored = op(ir.OpMerge, op(ir.OpPair, s.key, s.get()), stored)
+	}
+	return stored
+}
+
+// heldBy is a node's value of a variable. Of a global it is the whole, with the other nodes' parts.
 func (m *model) heldBy(n *node, v *ir.Var) *ir.Expr {
 	if slots := m.slots(n, func(other *ir.Var) bool { return other == v }); v.Process != nil && len(slots) == 1 {
 		return slots[0].get()
@@ -118,20 +167,20 @@ func (m *model) heldBy(n *node, v *ir.Var) *ir.Expr {
 	return whole(v)
 }
 
-// migrated gives, by name, the variables that the route's rules make of an old node's.
-func (m *model) migrated(n *node) map[string]*ir.Expr {
+// migrated gives, by name, the variables that the route's rules make of an old node's, as read gives those.
+func (m *model) migrated(n *node, read func(*node, *ir.Var) *ir.Expr) map[string]*ir.Expr {
 	x := m.mixing
 	now := map[string]*ir.Expr{}
 	for _, old := range x.Design.Vars {
 		if v := x.cloner.vars[old]; v != nil && survives(v) && slices.Contains(m.layout.Vars(n.role), v) {
-			now[old.Short] = m.heldBy(n, v)
+			now[old.Short] = read(n, v)
 		}
 	}
 	made := map[string]*ir.Expr{}
 	for _, stage := range x.Route.Stages {
 		for _, rule := range stage.Rules {
-			if read, ok := arguments(rule, now); ok {
-				made[rule.Var] = &ir.Expr{Op: ir.OpCall, Def: x.Rules[rule.Number], Args: []*ir.Expr{read}}
+			if stored, ok := arguments(rule, now); ok {
+				made[rule.Var] = &ir.Expr{Op: ir.OpCall, Def: x.Rules[rule.Number], Args: []*ir.Expr{stored}}
 			}
 		}
 		maps.Copy(now, made)
@@ -257,7 +306,7 @@ func (m *model) spareOldNodes() {
 func (m *model) startsAfresh(n *node, v *ir.Var) bool {
 	x := m.mixing
 	wasVolatile := slices.ContainsFunc(x.copies, func(old *ir.Var) bool { return x.mirrors[old] == v && !survives(old) })
-	return slices.Contains(x.copies, v) || wasVolatile && m.migrated(n)[v.Short] == nil
+	return slices.Contains(x.copies, v) || wasVolatile && m.migrated(n, m.heldBy)[v.Short] == nil
 }
 
 // isBeyondOldNodes reports whether a property that reads v says nothing of old nodes. A full stop keeps neither
