@@ -20,7 +20,6 @@ Two rows of `TestEditedLimitsAreJudged`, such as `granted < 1` to `granted = 0`,
 Asking for each edit by itself refused `DEBIT`: no mixed search of the store has a debit that succeeds. Code that agrees wherever no value is `"debit"` is now one edit.
 A model of one node for several counts only for an edit that changes nothing stored or replicated.
 
-**Cost.** A harmless change that the prover cannot show to be the same, and that never matters, is refused. It can be waived for one old version.
-The store does that for its earlier releases, since a bounded search misses some of their many edits: two from the last release, at `--effort 0.1`. For those upgrades the searches and the older rules still apply, and this rule does not.
+**Cost.** A harmless change that the prover cannot show to be the same, and that never matters, is refused, unless a waiver names it.
 
-**What is left.** One sighting stands for an edit, for all calls of an edited operator, and for all tests of a new string. Code that moves to another label, or whose variable a migration converts, differs at once, so a literal that changes with it can hide.
+Two bugs came of this fix: [what was seen of an edit hid the rest](bug-a-quote-hides-a-changed-fee.md), and [respellings were refused](bug-respellings-refused.md).

@@ -124,20 +124,26 @@ func chooses(s ir.Stmt) bool {
 func (m *merger) passOver(blocks ...[]ir.Stmt) {
 	m.fresh++
 	m.forget(hashOf("merged", m.fresh), slices.Concat(blocks...)...)
+	m.world = unknown("merged", m.fresh)
+	delete(m.store, hasEnded) // or nothing would follow
 }
 
 // replacement is one edit: some statements in the place of others. Both versions' names stay bound for what follows.
 func (m *merger) replacement(old, now []ir.Stmt) (merged []ir.Stmt) {
 	var at pair[diag.Pos]
+	var first pair[ir.Stmt]
 	for side, body := range [][]ir.Stmt{old, now} {
 		if i := slices.IndexFunc(body, func(s ir.Stmt) bool { _, isLet := s.(*ir.Let); return !isLet }); i >= 0 {
-			at[side] = body[i].Position()
+			at[side], first[side] = body[i].Position(), body[i]
 		}
 	}
+	leave := m.enter(first[0], first[1])
+	e := m.editAt(at, m.textsOf(0, old), m.textsOf(1, now))
+	leave()
 	agrees := func() bool { return m.blocksAgree(old, now) } // which also binds their names
 	isUndone, after := &ir.Expr{Op: ir.OpBool}, now
-	if e := m.editOf(at[0], at[1], agrees); !agrees() {
-		isUndone, after = m.undone(e), m.added(now)
+	if e = m.editOf(e, agrees); !agrees() {
+		isUndone, after = m.undone(e), m.added(e, now)
 	}
 	before := m.old.block(old)
 	m.passOver(old, now)
@@ -159,14 +165,33 @@ func onlyIf(holds *ir.Expr, body []ir.Stmt) (guarded []ir.Stmt) {
 }
 
 // added is statements that only the new version has, with the edits of the constants and operators in them.
-func (m *merger) added(body []ir.Stmt) []ir.Stmt {
-	return ir.Rewrite(body, func(s ir.Stmt) []ir.Stmt {
-		return []ir.Stmt{withOperands(s, func(_ int, e *ir.Expr) *ir.Expr { return m.expr(nil, e) })}
+func (m *merger) added(by edit, body []ir.Stmt) []ir.Stmt {
+	return alone(m, by, func() []ir.Stmt {
+		return ir.Rewrite(body, func(s ir.Stmt) []ir.Stmt {
+			defer m.enter(nil, s)()
+			return []ir.Stmt{withOperands(s, func(_ int, e *ir.Expr) *ir.Expr { return m.expr(nil, e) })}
+		})
 	})
+}
+
+// enter makes the way that of two statements, through the calls of their macros, until the result is called. One may be nil.
+func (m *merger) enter(old, now ir.Stmt) (leave func()) {
+	outer := m.way
+	m.way = edit{}
+	for side, s := range []ir.Stmt{old, now} {
+		if s != nil {
+			turns := turnsTo(s)
+			for _, t := range turns[:len(turns)-1] {
+				m.way[side] = m.way[side].within(t.pos)
+			}
+		}
+	}
+	return func() { m.way = outer }
 }
 
 // statement merges two of one kind.
 func (m *merger) statement(old, now ir.Stmt) ir.Stmt {
+	defer m.enter(old, now)()
 	if s, isIf := now.(*ir.If); isIf {
 		return m.conditional(old.(*ir.If), s)
 	}
@@ -215,10 +240,11 @@ func (m *merger) branches(old, now []ir.Branch) (merged []ir.Branch) {
 		switch i, j := p[0], p[1]; {
 		case i < 0 && len(now[j].Body) == 0 || j < 0 && len(old[i].Body) == 0:
 		case i < 0:
-			body = append(body, &ir.Await{Cond: operation(ir.OpNot, m.undone(editAt(diag.Pos{}, now[j].Pos)))})
-			body = append(body, m.added(now[j].Body)...)
+			e := m.loneEdit(1, now[j].Pos, m.textsOf(1, now[j].Body))
+			body = append(body, &ir.Await{Cond: operation(ir.OpNot, m.undone(e))})
+			body = append(body, m.added(e, now[j].Body)...)
 		case j < 0:
-			body = append(body, &ir.Await{Cond: m.undone(editAt(old[i].Pos, diag.Pos{}))})
+			body = append(body, &ir.Await{Cond: m.undone(m.loneEdit(0, old[i].Pos, m.textsOf(0, old[i].Body)))})
 			body = append(body, m.old.block(old[i].Body)...)
 		default:
 			body = m.apart(old[i].Body, now[j].Body)
@@ -258,11 +284,12 @@ func (m *merger) conditional(old, now *ir.If) ir.Stmt {
 		switch i, j := p[0], p[1]; {
 		case i < 0:
 			arm := arms[1][j]
-			s.Cond = operation(ir.OpAnd, operation(ir.OpNot, m.undone(m.armOf(1, arm.Pos, arm.Cond))), m.expr(nil, arm.Cond))
-			s.Then = m.added(arm.Then)
+			e := m.armOf(1, arm.Pos, arm.Cond, m.textsOf(1, arm.Then))
+			s.Cond = operation(ir.OpAnd, operation(ir.OpNot, m.undone(e)), alone(m, e, func() *ir.Expr { return m.expr(nil, arm.Cond) }))
+			s.Then = m.added(e, arm.Then)
 		case j < 0:
 			arm := arms[0][i]
-			s.Cond = operation(ir.OpAnd, m.undone(m.armOf(0, arm.Pos, arm.Cond)), m.old.expr(arm.Cond))
+			s.Cond = operation(ir.OpAnd, m.undone(m.armOf(0, arm.Pos, arm.Cond, m.textsOf(0, arm.Then))), m.old.expr(arm.Cond))
 			s.Then = m.old.block(arm.Then)
 		default:
 			s.Cond = m.expr(arms[0][i].Cond, arms[1][j].Cond)

@@ -49,6 +49,7 @@ type nodeCode struct {
 	// counts has the constants that count its nodes or its levels, with those numbers. Models have as many as matter.
 	counts    map[*ir.Def]int64
 	links     []*ir.Var
+	sent      []*ir.Var // the links, and the other resources that carry what a node writes
 	steps     []*ir.Step
 	defaults  map[string]*ir.Expr // that its migrations give to fields
 	rules     []rule              // of its migrations, if the data goes through them
@@ -83,6 +84,9 @@ func (v Version) codeOf(d *ir.Design, rules []rule) (*nodeCode, error) {
 	for _, r := range placed.Resources {
 		if r.Kind.IsLink() {
 			code.links = append(code.links, r.Var)
+		}
+		if r.Kind.IsLink() || r.Kind == layout.KindPort || r.Kind == layout.KindExternal {
+			code.sent = append(code.sent, r.Var)
 		}
 	}
 	var used []*ir.Expr
@@ -200,15 +204,15 @@ type changes struct {
 	limits     *limits
 	scales     *scales
 	verdicts   *verdicts
-	since      string // the name of the waiver for the edits
-	replicated bool   // so a model of one node shows nothing
+	words      vocabulary
+	replicated bool // so a model of one node shows nothing
 	carried    map[pair[string]]bool
 }
 
 // changesBetween compares the constants by name. One that only the old settings have is compared with one
 // that only the new settings have, unless it has the value of any such.
 func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
-	cs := &changes{replicated: deployed[1].nodes > 1, carried: map[pair[string]]bool{}}
+	cs := &changes{replicated: deployed[1].nodes > 1, carried: map[pair[string]]bool{}, words: vocabularyOf(versions)}
 	compare := func(old, now string) (c change, differs bool) {
 		c.names = pair[string]{old, now}
 		c.deployed, differs = c.valuesIn(deployed)
@@ -239,9 +243,14 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	unfolded := unfoldBoth(deployed, cs.all)
 	cs.limits = limitsBetween(unfolded)
 	cs.scales = scalesBetween(unfolded)
-	cs.verdicts = &verdicts{unseen: map[edit]bool{}}
-	for _, e := range cs.merge(deployed).edits {
-		cs.verdicts.unseen[e] = true
+	m := cs.merge(deployed)
+	cs.verdicts = &verdicts{unseen: m.claims(deployed[1].sent), ids: map[edit]string{}}
+	for _, e := range m.edits {
+		cs.verdicts.ids[e] = idOf(e, m.texts[e], deployed)
+	}
+	if m.edits == nil && cs.all == nil && len(versions[0].Schema.Migrations) == len(versions[1].Schema.Migrations) {
+		// The versions are shown to agree in every state, on both sides of every limit.
+		cs.limits.needs, cs.scales.exposed, cs.scales.unseen = nil, nil, nil
 	}
 	return cs
 }
@@ -382,7 +391,7 @@ func (cs *changes) unjudged() (reasons []string) {
 	unreached := cs.limits.unreached()
 	if unseen := cs.verdicts.places(); reasons == nil && unreached == nil && unseen != nil {
 		return []string{fmt.Sprintf("%s, but no %s came to a state in which the versions store or send different things because of %s\n%s",
-			strings.Join(append(changed, "code changes"), ", "), models, strings.Join(unseen, ",\n  nor because of "), fmt.Sprintf(editAdvice, cs.since))}
+			strings.Join(append(changed, "code changes"), ", "), models, strings.Join(unseen, ",\n  nor because of "), editAdvice)}
 	} else if reasons != nil || unreached == nil {
 		return reasons
 	}
@@ -392,7 +401,7 @@ func (cs *changes) unjudged() (reasons []string) {
 }
 
 const editAdvice = "let a client of the model send a request for which the change matters, or give the model's constants values " +
-	"for which it does; or give more --effort. If it can never matter, keep the old spelling, or waive %q"
+	"for which it does; or give more --effort. If it can never matter, keep the old spelling, or waive it as \"edits ID ...\""
 
 const advice = "make each limit a constant, and let a .cfg file scale it down until the model goes beyond it, " +
 	"with the limits in their deployed order; or give more --effort"

@@ -108,14 +108,20 @@ func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
 	}
 }
 
-func TestAWaiverIsForOneOldVersion(t *testing.T) {
+func TestAWaiverIsForTheEditsThatItNames(t *testing.T) {
 	t.Parallel()
 	respelt := []string{"r.body > 0", `r.body > 0 /\ applied >= 0`}
-	old, next := bank(t), bank(t, respelt)
-	name := regexp.MustCompile(`edits since \w+`).FindString(upgrade(t, old, next, false).Reason)
-	next.Project.Waivers = []project.Waiver{{Name: name, Reason: "no count is negative"}}
-	requireVerdict(t, old, next, explore.OK, "")
-	requireVerdict(t, bank(t, []string{"Either node", "Each node"}), next, explore.Incomplete, "because of bank.tla")
+	id := regexp.MustCompile(`\(edit (\w+)\)`).FindStringSubmatch(upgrade(t, bank(t), bank(t, respelt), false).Reason)[1]
+	waiving := func(edits ...[]string) mixed.Version {
+		v := bank(t, edits...)
+		v.Project.Waivers = []project.Waiver{{Name: "edits " + id, Reason: "no count is negative"}}
+		return v
+	}
+	requireVerdict(t, bank(t), waiving(respelt), explore.OK, "")
+	requireVerdict(t, waiving(respelt), bank(t), explore.OK, "")
+	requireVerdict(t, bank(t), waiving(respelt, []string{"Either node", "\n\nEach node"}), explore.OK, "")
+	requireVerdict(t, bank(t), waiving(respelt, doubled), explore.Incomplete, "because of bank.tla:10")
+	requireVerdict(t, bank(t), waiving([]string{"r.body > 0", `r.body > 0 /\ applied + 1 >= 0`}), explore.Incomplete, "because of bank.tla")
 }
 
 // An old node would fail its assertion on "empty", but its gateway has no such command.

@@ -1,7 +1,9 @@
 package mixed
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -17,16 +19,44 @@ type form struct {
 
 	sum       polynomial // if it is made by arithmetic
 	natural   polynomial // if it says that this is 0 or more
+	zero      polynomial // if it says that this is 0, and so that its two parts are equal
 	opposite  *form      // its negation, once that has been made
 	conjuncts []*form
 	operator  func(args []*form) *form
+	isCount   bool   // so it is not negative
+	field     string // if it is that of a record
+
+	// remake gives the form from its parts, or what it would be with others. A form that binds a name has no parts.
+	parts      []*form
+	remake     func(parts ...*form) *form
+	conditions int   // how many of the first parts are that
+	op         ir.Op // if it is a record, an EXCEPT, a set or a range, whose parts are those of that operator
+	names      []string
 }
+
+// from is f as what remake gives of some parts.
+func (f *form) from(remake func(...*form) *form, parts ...*form) *form {
+	if !f.value.IsNone() {
+		return f
+	}
+	made := *f
+	made.remake, made.parts, made.conditions = remake, parts, 0
+	return &made
+}
+
+func (f *form) isComparison() bool { return f.natural != nil || f.zero != nil }
 
 // polynomial has a factor for each product of unknowns, which goes by the sum of their digests. So the constant is at 0.
 type polynomial map[uint64]int64
 
 // mostProducts bounds the expansion of a product of sums.
 const mostProducts = 64
+
+// These bound the factors in a sum and in a product, so that none overflows. A greater one counts as an unknown.
+const (
+	mostInSum     = 1 << 60
+	mostInProduct = 1 << 56
+)
 
 func unknown(label string, parts ...uint64) *form {
 	return &form{digest: hashOf(label, parts...), value: value.None}
@@ -91,23 +121,107 @@ func simplified(op ir.Op, args []*form) *form {
 		return conjunction(denied...).not()
 	case ir.OpIf, ir.OpCase:
 		return cases(args...)
+	case ir.OpApply:
+		return selected(args[0], args[1])
+	case ir.OpHead:
+		return selected(args[0], known(value.Int(1)))
+	case ir.OpAppend:
+		return applied(ir.OpConcat, "", args[0], single(args[1]))
+	case ir.OpLen:
+		return length(args[0])
+	case ir.OpTuple:
+		if len(args) == 1 {
+			return single(args[0])
+		}
 	}
 	return nil
 }
 
-func (f *form) polynomial() polynomial {
-	switch {
-	case f.sum != nil:
-		return f.sum
-	case f.value.IsInt():
-		return polynomial{}.plus(f.value.Int(), polynomial{0: 1})
+// single is the sequence of one item.
+func single(item *form) *form {
+	if item.value.IsNone() {
+		return applied(ir.OpTuple, "", item)
 	}
-	return polynomial{f.digest: 1}
+	return known(value.Keep(new(value.Arena).Seq([]value.Value{item.value})))
+}
+
+func length(s *form) *form {
+	if s.value.Kind() == value.KindSeq {
+		return known(value.Int(int64(s.value.Len())))
+	}
+	f := applied(ir.OpLen, "", s).from(func(parts ...*form) *form { return length(parts[0]) }, s)
+	f.isCount = true
+	return f
+}
+
+// isScalar reports whether f is a constant that equals only itself.
+func (f *form) isScalar() bool {
+	return slices.Contains([]value.Kind{value.KindInt, value.KindString, value.KindBool, value.KindModel}, f.value.Kind())
+}
+
+func areDistinct(a, b *form) bool { return a.isScalar() && b.isScalar() && a.digest != b.digest }
+
+// selected is f[key].
+func selected(f, key *form) *form {
+	isField := key.value.Kind() == value.KindString
+	switch {
+	case f.op == ir.OpRecord && isField && slices.Contains(f.names, key.value.Text()):
+		return f.parts[slices.Index(f.names, key.value.Text())]
+	case f.op == ir.OpExcept && areDistinct(f.parts[2], key):
+		return selected(f.parts[0], key)
+	case f.op == ir.OpExcept && f.parts[2].digest == key.digest:
+		return edited(selected(f.parts[0], key), f.parts[3:], f.parts[1])
+	case f.value.IsFunc() && key.isScalar():
+		for i := range f.value.Len() {
+			if f.value.Key(i).Digest() == key.digest {
+				return known(f.value.Items()[i])
+			}
+		}
+	}
+	item := applied(ir.OpApply, "", f, key).from(func(parts ...*form) *form { return selected(parts[0], parts[1]) }, f, key)
+	if isField {
+		item.field = key.value.Text()
+	}
+	return item
+}
+
+// edited is f with v at a path. Edits at distinct keys are made in one order.
+func edited(f *form, path []*form, v *form) *form {
+	switch {
+	case len(path) == 0:
+		return v
+	case f.op == ir.OpExcept && areDistinct(f.parts[2], path[0]) && path[0].digest < f.parts[2].digest:
+		return edited(edited(f.parts[0], path, v), f.parts[2:], f.parts[1])
+	}
+	parts := append([]*form{f, v}, path...)
+	made := applied(ir.OpExcept, "", parts...).from(func(parts ...*form) *form { return edited(parts[0], parts[2:], parts[1]) }, parts...)
+	made.op = ir.OpExcept
+	return made
+}
+
+func (f *form) polynomial() polynomial {
+	p := f.sum
+	if f.value.IsInt() {
+		p = polynomial{}.plus(f.value.Int(), polynomial{0: 1})
+	}
+	if p == nil || p.greatest() > mostInSum {
+		return polynomial{f.digest: 1}
+	}
+	return p
+}
+
+// greatest is the size of p's largest factor.
+func (p polynomial) greatest() (size float64) {
+	for _, n := range p {
+		size = max(size, math.Abs(float64(n)))
+	}
+	return size
 }
 
 // plus is p + factor * q.
 func (p polynomial) plus(factor int64, q polynomial) polynomial {
-	sum := maps.Clone(p)
+	sum := polynomial{}
+	maps.Copy(sum, p)
 	for unknowns, n := range q {
 		if sum[unknowns] += factor * n; sum[unknowns] == 0 {
 			delete(sum, unknowns)
@@ -117,7 +231,7 @@ func (p polynomial) plus(factor int64, q polynomial) polynomial {
 }
 
 func product(p, q polynomial) *form {
-	if len(p)*len(q) > mostProducts {
+	if len(p)*len(q) > mostProducts || p.greatest()*q.greatest() > mostInProduct {
 		return applied(ir.OpMul, "", p.form(), q.form())
 	}
 	sum := polynomial{}
@@ -145,8 +259,12 @@ func (p polynomial) form() *form {
 
 func atMost(a, b *form) *form {
 	room := b.polynomial().plus(-1, a.polynomial())
+	if n := room.form().value; n.IsInt() {
+		return known(value.Bool(n.Int() >= 0))
+	}
 	excess := polynomial{0: -1}.plus(-1, room)
-	holds, fails := unknown("natural", room.form().digest), unknown("natural", excess.form().digest)
+	holds := unknown("natural", room.form().digest).from(func(parts ...*form) *form { return atMost(parts[0], parts[1]) }, a, b)
+	fails := unknown("natural", excess.form().digest).from(func(parts ...*form) *form { return holds.remake(parts...).not() }, a, b)
 	holds.natural, holds.opposite = room, fails
 	fails.natural, fails.opposite = excess, holds
 	return holds
@@ -154,17 +272,40 @@ func atMost(a, b *form) *form {
 
 func equality(a, b *form) *form {
 	p, q := a.polynomial(), b.polynomial()
-	return applied(ir.OpEq, "", p.plus(-1, q).form(), q.plus(-1, p).form())
+	difference := p.plus(-1, q)
+	switch n := difference.form().value; {
+	case n.IsInt():
+		return known(value.Bool(n.Int() == 0))
+	case areDistinct(a, b):
+		return known(value.Bool(false))
+	case a.isEmptySequence():
+		return atMost(length(b), known(value.Int(0)))
+	case b.isEmptySequence():
+		return equality(b, a)
+	}
+	f := applied(ir.OpEq, "", difference.form(), q.plus(-1, p).form())
+	f.zero = difference
+	return f.from(func(parts ...*form) *form { return equality(parts[0], parts[1]) }, a, b)
 }
 
-// membership spells out a test against a few constants.
+func (f *form) isEmptySequence() bool { return f.value.Kind() == value.KindSeq && f.value.Len() == 0 }
+
+// membership spells out a test against a range, or against a few members.
 func membership(x, set *form) *form {
-	if set.value.Kind() != value.KindSet || set.value.Len() > mostProducts {
-		return applied(ir.OpIn, "", x, set)
+	members := set.parts
+	switch {
+	case set.op == ir.OpRange:
+		return conjunction(atMost(set.parts[0], x), atMost(x, set.parts[1]))
+	case set.value.Kind() == value.KindSet && set.value.Len() <= mostProducts:
+		for _, member := range set.value.Items() {
+			members = append(members, known(member))
+		}
+	case set.op != ir.OpSet:
+		return applied(ir.OpIn, "", x, set).from(func(parts ...*form) *form { return membership(parts[0], parts[1]) }, x, set)
 	}
 	var differs []*form
-	for _, member := range set.value.Items() {
-		differs = append(differs, equality(x, known(member)).not())
+	for _, member := range members {
+		differs = append(differs, equality(x, member).not())
 	}
 	return conjunction(differs...).not()
 }
@@ -174,7 +315,8 @@ func (f *form) not() *form {
 		return known(value.Bool(!f.value.Bool()))
 	}
 	if f.opposite == nil {
-		f.opposite = unknown("not", f.digest)
+		f.opposite = unknown("not", f.digest).from(func(parts ...*form) *form { return parts[0].not() }, f)
+		f.opposite.conditions = 1
 		f.opposite.opposite = f
 	}
 	return f.opposite
@@ -190,7 +332,7 @@ func conjunction(args ...*form) *form {
 			distinct[arg.digest] = arg
 		}
 	}
-	all := slices.Collect(maps.Values(distinct))
+	all := slices.SortedFunc(maps.Values(distinct), func(f, g *form) int { return cmp.Compare(f.digest, g.digest) })
 	for _, f := range all {
 		if f.value == value.Bool(false) || slices.ContainsFunc(all, f.excludes) {
 			return known(value.Bool(false))
@@ -202,8 +344,8 @@ func conjunction(args ...*form) *form {
 	case 1:
 		return all[0]
 	}
-	f := applied(ir.OpAnd, "", all...)
-	f.conjuncts = all
+	f := applied(ir.OpAnd, "", all...).from(conjunction, all...)
+	f.conjuncts, f.conditions = all, len(all)
 	return f
 }
 
@@ -213,8 +355,7 @@ func (f *form) excludes(g *form) bool {
 		return f.not().digest == g.digest
 	}
 	sum := f.natural.plus(1, g.natural).form().value
-	hasWrapped := f.natural[0] > 0 && g.natural[0] > 0
-	return sum.IsInt() && sum.Int() < 0 && !hasWrapped
+	return sum.IsInt() && sum.Int() < 0
 }
 
 // cases takes conditions with their values, and perhaps a last value for when none holds.
@@ -232,7 +373,9 @@ func cases(args ...*form) *form {
 	case holds.value == value.Bool(false):
 		return otherwise
 	case holds.not().digest < holds.digest:
-		return applied(ir.OpIf, "", holds.not(), otherwise, then)
+		holds, then, otherwise = holds.not(), otherwise, then
 	}
-	return applied(ir.OpIf, "", holds, then, otherwise)
+	f := applied(ir.OpIf, "", holds, then, otherwise).from(cases, holds, then, otherwise)
+	f.conditions = 1
+	return f
 }

@@ -3,9 +3,7 @@ package mixed
 import (
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
@@ -17,38 +15,21 @@ import (
 // into one program, in which each edit can be undone by itself. What the prover shows to be the same is no edit.
 // This file merges expressions, align.go statements, and witness.go runs the result in the states of a search.
 
-// edit is a place at which the versions may differ: in the old one's text, and in the new one's. One may be missing.
-// The edit for some strings has those in place of both files.
-type edit pair[diag.Pos]
-
-func editAt(old, now diag.Pos) edit {
-	old.File, now.File = filepath.Base(old.File), filepath.Base(now.File)
-	return edit{old, now}
-}
-
-func (e edit) reversed() edit { return edit{e[1], e[0]} }
-
-func (e edit) isForStrings() bool { return e[0].Line == 0 && e[1].Line == 0 }
-
-func (e edit) String() string {
-	if e.isForStrings() {
-		return "the tests for " + strings.Trim(e[0].File, "[]")
-	} else if e[1].Line == 0 {
-		return fmt.Sprintf("%s:%d, in the old version", e[0].File, e[0].Line)
-	}
-	return fmt.Sprintf("%s:%d", e[1].File, e[1].Line)
-}
-
 // merger makes the merged program.
 type merger struct {
 	*prover
 	old    *transplant
 	design *ir.Design // which has only the nodes' processes
 	edits  []edit
+	texts  map[edit]pair[uint64] // digests of what the versions say there
+	way    edit                  // the calls that lead to the code that is being merged
+	asks   map[*ir.Def]int       // the questions whether an edit is undone, with its number
+	strays []stray
 	// ofConstants has the numbers of the edits that are only a constant with another value.
 	ofConstants map[int]bool
 	starts      []start
-	made        map[*ir.Def]*ir.Def
+	merging     map[*ir.Def]*ir.Def   // the copies of the definitions that are being merged
+	copies      map[*ir.Def][]*ir.Def // of the definitions of each LET that is being merged
 	fresh       uint64
 
 	// isUndone is asked by the merged program, with the number of an edit.
@@ -65,9 +46,10 @@ type start struct {
 // merge merges two versions as they are deployed, or as a model has them.
 func (cs *changes) merge(codes pair[*nodeCode]) *merger {
 	n := namingOf(codes)
-	m := &merger{design: new(*codes[1].Design), made: map[*ir.Def]*ir.Def{}, ofConstants: map[int]bool{}}
+	m := &merger{design: new(*codes[1].Design), merging: map[*ir.Def]*ir.Def{}, ofConstants: map[int]bool{}}
+	m.texts, m.asks, m.copies = map[edit]pair[uint64]{}, map[*ir.Def]int{}, map[*ir.Def][]*ir.Def{}
 	m.prover = &prover{
-		naming: n, deployed: cs.scales.deployed, levels: cs.levels(), world: unknown("world"),
+		naming: n, deployed: cs.scales.deployed, levels: cs.levels(), words: cs.words, world: unknown("world"),
 		bound: map[*ir.Bound]*form{}, store: map[string]*form{}, open: map[*ir.Def]uint64{}, calls: map[callKey]*form{},
 	}
 	m.clock = &ir.Var{Name: "undone edits", Index: len(m.design.Vars)}
@@ -75,6 +57,7 @@ func (cs *changes) merge(codes pair[*nodeCode]) *merger {
 	m.old = &transplant{naming: n, into: m.design, names: map[*ir.Bound]*ir.Bound{}, made: map[*ir.Def]*ir.Def{}}
 	m.design.Processes = nil
 	for _, steps := range n.steps {
+		clear(m.store)
 		var before []ir.Stmt
 		if old := steps[0]; old != nil {
 			m.share(old.Process.Self, steps[1].Process.Self)
@@ -86,6 +69,7 @@ func (cs *changes) merge(codes pair[*nodeCode]) *merger {
 		m.add(step)
 	}
 	m.findStarts(codes)
+	m.pairStrays(codes)
 	return m
 }
 
@@ -120,9 +104,38 @@ func (m *merger) findStarts(codes pair[*nodeCode]) {
 			continue
 		}
 		if now := codes[1].Vars[i]; !m.agree(initial(old), initial(now)) {
-			m.starts = append(m.starts, start{m.number(editAt(old.Pos, now.Pos)), pair[*ir.Var]{old, now}})
+			e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, m.meaningOf(0, initial(old)), m.meaningOf(1, initial(now)))
+			m.starts = append(m.starts, start{m.number(e), pair[*ir.Var]{old, now}})
 		}
 	}
+}
+
+// isStoredAtOnce reports whether a changed initial value is a change of stored data, and not only a setting in a variable.
+func (m *merger) isStoredAtOnce(s start) bool {
+	now, isAssigned := s.variable[1], false
+	for _, step := range m.steps {
+		ir.WalkModels(step[1].Body, func(s ir.Stmt) {
+			a, ok := s.(*ir.Assign)
+			isAssigned = isAssigned || ok && a.Var == now
+		})
+	}
+	return now.InitIn || isAssigned && m.shown[m.nameOf(now)]
+}
+
+// meaningOf is a digest of e's text, and of its value if it is a constant.
+func (m *merger) meaningOf(side int, e *ir.Expr) uint64 {
+	return hashOf("", textOf(e), m.formIn(side, e).value.Digest())
+}
+
+// editAt is the edit at two places, as the present calls use it. old and now are digests of what the versions say there.
+func (m *merger) editAt(at pair[diag.Pos], old, now uint64) (e edit) {
+	for side := range e {
+		if at[side].Line > 0 {
+			e[side] = m.way[side].at(at[side])
+		}
+	}
+	m.texts[e] = pair[uint64]{old, now}
+	return e
 }
 
 // initial is one process's initial value of v.
@@ -144,34 +157,59 @@ func (m *merger) number(e edit) int {
 func (m *merger) undone(e edit) *ir.Expr {
 	ask := func(v value.Value) value.Value { return value.Bool(m.isUndone(int(v.Items()[0].Int()))) }
 	number := &ir.Expr{Op: ir.OpInt, Int: int64(m.number(e))}
-	return fault.Native("Undone", ask, operation(ir.OpTuple, number, &ir.Expr{Op: ir.OpVar, Var: m.clock}))
+	question := fault.Native("Undone", ask, operation(ir.OpTuple, number, &ir.Expr{Op: ir.OpVar, Var: m.clock}))
+	m.asks[question.Def] = m.number(e)
+	return question
 }
 
-// editOf is the edit at these places, unless the code agrees on all but values that have a string which only one version knows.
-// All such code is one edit, since it is for a request or a message that the other version does not have.
-func (m *merger) editOf(old, now diag.Pos, agrees func() bool) edit {
+// editOf is e, unless the code agrees on all but values that have a string which one version cannot hold. All such code
+// is one edit: no node of that version is ever in its place, and the search refuses a message that would put it there.
+func (m *merger) editOf(e edit, agrees func() bool) edit {
 	calls := m.calls
 	m.calls, m.absent = map[callKey]*form{}, map[string]bool{}
 	defer func() { m.calls, m.absent = calls, nil }()
 	if !agrees() || len(m.absent) == 0 {
-		return editAt(old, now)
+		return e
 	}
-	words := diag.Pos{File: fmt.Sprintf("%q", slices.Sorted(maps.Keys(m.absent)))}
+	words := use{Pos: diag.Pos{File: fmt.Sprintf("%q", slices.Sorted(maps.Keys(m.absent)))}}
 	return edit{words, words}
 }
 
 // armOf is the edit that gives a conditional an arm on one side.
-func (m *merger) armOf(side int, at diag.Pos, holds *ir.Expr) edit {
+func (m *merger) armOf(side int, at diag.Pos, holds *ir.Expr, does uint64) edit {
+	e := m.loneEdit(side, at, hashOf("", textOf(holds), does))
+	return m.editOf(e, func() bool { return same(m.formIn(side, holds), known(value.Bool(false))) })
+}
+
+// loneEdit is the edit for code that only one side has.
+func (m *merger) loneEdit(side int, at diag.Pos, text uint64) edit {
 	var places pair[diag.Pos]
-	places[side] = at
-	return m.editOf(places[0], places[1], func() bool { return m.formIn(side, holds).value == value.Bool(false) })
+	var texts pair[uint64]
+	places[side], texts[side] = at, text
+	return m.editAt(places, texts[0], texts[1])
+}
+
+// editFor is the edit that puts one expression in the place of another.
+func (m *merger) editFor(old, now *ir.Expr) edit {
+	e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, m.meaningOf(0, old), m.meaningOf(1, now))
+	return m.editOf(e, func() bool { return m.agree(old, now) })
+}
+
+// alone merges code that an edit has added. What is only for a new string takes the place of nothing.
+func alone[T any](m *merger, e edit, merge func() T) T {
+	strays := m.strays
+	merged := merge()
+	if e.isForStrings() {
+		m.strays = strays
+	}
+	return merged
 }
 
 // replaced is one edit: an expression in the place of another.
 func (m *merger) replaced(old, now *ir.Expr) *ir.Expr {
-	e := m.editOf(old.Pos, now.Pos, func() bool { return m.agree(old, now) })
+	e := m.editFor(old, now)
 	if now.Op != ir.OpCall || m.constant(1, now.Def) == nil {
-		now = m.expr(nil, now)
+		now = alone(m, e, func() *ir.Expr { return m.expr(nil, now) })
 	} else if old.Pos.Line > 0 && old.Def == m.defs[now.Def] {
 		m.ofConstants[m.number(e)] = true
 	}
@@ -222,12 +260,16 @@ func (m *merger) expr(old, now *ir.Expr) *ir.Expr {
 		}
 		return m.replaced(old, now)
 	case old == nil:
-		return m.operands(&ir.Expr{}, now)
+		merged := m.operands(&ir.Expr{}, now)
+		if m.computes(now) {
+			m.strays = append(m.strays, stray{now, merged, m.way})
+		}
+		return merged
 	case isConditional(old) && isConditional(now):
 		return m.cases(old.Args, now.Args, pair[diag.Pos]{old.Pos, now.Pos})
 	case old.Op == ir.OpRecord && now.Op == ir.OpRecord && !slices.Equal(old.Names, now.Names):
 		return m.record(old, now)
-	case (now.Op == ir.OpOr || now.Op == ir.OpAnd) && m.editOf(old.Pos, now.Pos, func() bool { return m.agree(old, now) }).isForStrings():
+	case (now.Op == ir.OpOr || now.Op == ir.OpAnd) && m.editFor(old, now).isForStrings():
 	case m.isSameOperation(old, now):
 		return m.operands(old, now)
 	}
@@ -274,26 +316,32 @@ func (m *merger) operands(old, now *ir.Expr) *ir.Expr {
 		e.Args = append(e.Args, m.expr(itemAt(old.Args, i), arg))
 	}
 	if now.Def != nil {
+		outer := m.way
+		m.way = edit{outer[0].within(old.Pos), outer[1].within(now.Pos)}
 		e.Def = m.def(now.Def)
+		m.way = outer
 	}
 	return e
 }
 
-// def merges an operator for all its calls together.
+// def merges an operator for one call, so that what a search sees of that says nothing of the others.
 func (m *merger) def(now *ir.Def) *ir.Def {
-	if m.made[now] != nil {
-		return m.made[now]
+	if m.merging[now] != nil {
+		return m.merging[now]
 	} else if now.Native != 0 {
 		return now
 	}
 	d := new(*now)
-	m.made[now] = d
+	m.merging[now] = d
+	defer delete(m.merging, now)
 	old := &ir.Def{}
 	if m.defs[now] != nil {
 		old = m.defs[now]
 	}
 	m.shareAll(old.Params, now.Params)
 	d.Body = m.expr(old.Body, now.Body)
+	m.copies[now] = append(m.copies[now], d)
+	m.isLocal[d] = m.isLocal[now]
 	return d
 }
 
@@ -312,9 +360,8 @@ func (m *merger) let(old, now *ir.Expr) *ir.Expr {
 	e := operation(ir.OpLet, m.expr(inner[0], inner[1]))
 	e.Defs = slices.Clone(defs[1]) // for the parts that are unchanged
 	for _, d := range defs[1] {
-		if m.made[d] != nil {
-			e.Defs = append(e.Defs, m.made[d])
-		}
+		e.Defs = append(e.Defs, m.copies[d]...)
+		delete(m.copies, d)
 	}
 	for _, d := range defs[0] {
 		e.Defs = append(e.Defs, m.old.def(d))
@@ -334,7 +381,8 @@ func (m *merger) record(old, now *ir.Expr) *ir.Expr {
 			after.Args = append(after.Args, m.expr(nil, now.Args[i]))
 		}
 	}
-	return operation(ir.OpIf, m.undone(editAt(old.Pos, now.Pos)), before, after)
+	e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, textOf(old), textOf(now))
+	return operation(ir.OpIf, m.undone(e), before, after)
 }
 
 // cases merges the arms of two conditionals, which are at these places. An arm that comes or goes is an edit of its own.
@@ -347,10 +395,12 @@ func (m *merger) cases(old, now []*ir.Expr, at pair[diag.Pos]) *ir.Expr {
 	for _, p := range align(len(arms[0])/2, len(arms[1])/2, likeness) {
 		switch i, j := 2*p[0], 2*p[1]; {
 		case i < 0:
-			isKept := operation(ir.OpNot, m.undone(m.armOf(1, arms[1][j].Pos, arms[1][j])))
-			e.Args = append(e.Args, operation(ir.OpAnd, isKept, m.expr(nil, arms[1][j])), m.expr(nil, arms[1][j+1]))
+			arm := m.armOf(1, arms[1][j].Pos, arms[1][j], textOf(arms[1][j+1]))
+			e.Args = append(e.Args, alone(m, arm, func() []*ir.Expr {
+				return []*ir.Expr{operation(ir.OpAnd, operation(ir.OpNot, m.undone(arm)), m.expr(nil, arms[1][j])), m.expr(nil, arms[1][j+1])}
+			})...)
 		case j < 0:
-			isBack := m.undone(m.armOf(0, arms[0][i].Pos, arms[0][i]))
+			isBack := m.undone(m.armOf(0, arms[0][i].Pos, arms[0][i], textOf(arms[0][i+1])))
 			e.Args = append(e.Args, operation(ir.OpAnd, isBack, m.old.expr(arms[0][i])), m.old.expr(arms[0][i+1]))
 		default:
 			e.Args = append(e.Args, m.expr(arms[0][i], arms[1][j]), m.expr(arms[0][i+1], arms[1][j+1]))

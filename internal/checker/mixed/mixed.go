@@ -105,7 +105,9 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 		return &s.Report, nil // a restart
 	}
 	s.changes = changesBetween(s.versions, pair[*nodeCode]{before, now})
-	if s.changes.since = waiverFor(before); opts.Reverses || isWaived(next.Project, s.changes.since) {
+	s.changes.verdicts.waive(next.Project)
+	s.changes.verdicts.waive(old.Project) // for the way back
+	if opts.Reverses {
 		clear(s.changes.verdicts.unseen)
 	}
 	if err := s.checkAll(ctx); err != nil {
@@ -145,7 +147,7 @@ func (s *survey) checkAll(ctx context.Context) error {
 	all.SetLimit(atOnce)
 	for _, c := range checks {
 		all.Go(func() error {
-			if s.isConverse && s.changes.verdicts.places() == nil {
+			if s.isConverse && s.changes.verdicts.isDone() {
 				return nil
 			}
 			return s.check(ctx, c, asConfigured)
@@ -161,7 +163,7 @@ func (s *survey) checkAll(ctx context.Context) error {
 // Those have the old version's clients, which alone may ask for what the new one has lost.
 func (s *survey) askConverse(ctx context.Context, opts Options, deployed pair[*nodeCode]) (err error) {
 	own := s.changes.verdicts
-	if own.places() == nil {
+	if own.isDone() {
 		return nil
 	}
 	opts.Progress, opts.NoTrace = nil, true
@@ -172,14 +174,20 @@ func (s *survey) askConverse(ctx context.Context, opts Options, deployed pair[*n
 	}
 	converse.changes = changesBetween(converse.versions, deployed)
 	sought := converse.changes.verdicts
-	maps.DeleteFunc(sought.unseen, func(e edit, _ bool) bool { return !own.unseen[e.reversed()] })
-	asked := slices.Collect(maps.Keys(sought.unseen))
+	var asked []claim
+	for e := range sought.unseen {
+		sought.unseen[e] = own.unseen[e.reversed()]
+		for _, t := range sought.unseen[e] {
+			asked = append(asked, claim{e, t})
+		}
+	}
+	maps.DeleteFunc(sought.unseen, func(_ edit, targets []target) bool { return targets == nil })
 	if err := converse.checkAll(ctx); err != nil || converse.Verdict != explore.OK || converse.doubted != nil {
 		return err
 	}
-	for _, e := range asked {
-		if !sought.lacks(e) {
-			own.note(e.reversed())
+	for _, c := range asked {
+		if !slices.Contains(sought.lacks(c.edit), c.target) {
+			own.note(claim{c.reversed(), c.target})
 		}
 	}
 	return nil

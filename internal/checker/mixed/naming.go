@@ -14,7 +14,6 @@ type naming struct {
 	defs    map[*ir.Def]*ir.Def // by a new definition
 	isLocal map[*ir.Def]bool    // to an expression
 	pure    map[*ir.Def]bool
-	strings pair[map[string]bool] // the literals of each version
 
 	// shown has the variables that are stored, or that others see. relevant also has all that can reach those.
 	shown, relevant map[string]bool
@@ -120,12 +119,8 @@ func (n *naming) pairSteps(codes pair[*nodeCode]) {
 func (n *naming) pairDefinitions(codes pair[*nodeCode]) {
 	var called pair[[]*ir.Def]
 	for side, code := range codes {
-		n.strings[side] = map[string]bool{}
 		for _, step := range code.steps {
 			ir.Reach(func(e *ir.Expr) {
-				if e.Op == ir.OpString {
-					n.strings[side][e.Str] = true
-				}
 				for _, d := range e.Defs {
 					n.isLocal[d] = true
 				}

@@ -2,7 +2,6 @@ package mixed
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -16,17 +15,21 @@ type prover struct {
 	*naming
 	deployed pair[*nodeCode]
 	levels   map[string]bool // the changed constants that count levels, which a group changes by agreement
-	side     int             // whose code is being run
+	words    vocabulary
+	side     int // whose code is being run
 
 	bound map[*ir.Bound]*form
-	store map[string]*form // the variables that have been assigned
-	world *form            // all that has been waited for, chosen, read and written
+	store map[string]*form // the variables that have been assigned, the resources that have been used, and the keys below
+	world *form            // all that has been chosen, and what the design's own macros have done
 	depth uint64           // of the binders
 	open  map[*ir.Def]uint64
 	calls map[callKey]*form
-	// absent, if it is not nil, makes each string that only one version has equal to no other value. It gets those that are tested for.
+	// absent, if it is not nil, makes each string that one version cannot hold equal to no other value. It gets those that are tested for.
 	absent map[string]bool
 }
+
+// These are kept as variables are: all that a step has waited for, whether it has ended, and where it goes on.
+const awaited, hasEnded, nextLabel = "(awaited)", "(ended)", "(label)"
 
 // callKey is a call of an operator that reads only its arguments.
 type callKey struct {
@@ -35,7 +38,7 @@ type callKey struct {
 }
 
 func (p *prover) agree(old, now *ir.Expr) bool {
-	return p.formIn(0, old).digest == p.formIn(1, now).digest
+	return same(p.formIn(0, old), p.formIn(1, now))
 }
 
 func (p *prover) formIn(side int, e *ir.Expr) *form {
@@ -44,12 +47,19 @@ func (p *prover) formIn(side int, e *ir.Expr) *form {
 }
 
 func (p *prover) blocksAgree(old, now []ir.Stmt) bool {
-	var outcomes pair[uint64]
+	var ends pair[ending]
 	for side, body := range [][]ir.Stmt{old, now} {
 		p.side = side
-		outcomes[side] = p.try(body).digest()
+		ends[side] = p.try(body)
 	}
-	return outcomes[0] == outcomes[1]
+	for side, end := range ends {
+		for name, f := range end.store {
+			if (side == 0 || ends[0].store[name] == nil) && !same(f, ends[1-side].held(name)) {
+				return false
+			}
+		}
+	}
+	return same(ends[0].world, ends[1].world)
 }
 
 func (p *prover) form(e *ir.Expr) *form {
@@ -78,7 +88,7 @@ func (p *prover) form(e *ir.Expr) *form {
 		f, keys := p.form(e.Args[0]), p.forms(e.Args[2:])
 		replaced := f
 		for _, key := range keys {
-			replaced = applied(ir.OpApply, "", replaced, key)
+			replaced = selected(replaced, key)
 		}
 		defer p.bind(e.Bound, replaced)()
 		return edited(f, keys, p.form(e.Args[1]))
@@ -94,6 +104,11 @@ func (p *prover) form(e *ir.Expr) *form {
 	switch {
 	case e.Op == ir.OpCall:
 		return p.call(e.Def, args)
+	case e.Op == ir.OpExists:
+		args[0] = args[0].not()
+		return applied(ir.OpForall, "", args...).not()
+	case e.Binders != nil:
+		return applied(e.Op, "", args...)
 	case e.Op != ir.OpBound:
 		return p.primitive(e, args)
 	case p.bound[e.Bound] == nil:
@@ -113,13 +128,6 @@ func (p *prover) forms(exprs []*ir.Expr) (forms []*form) {
 	return forms
 }
 
-func edited(f *form, path []*form, v *form) *form {
-	if len(path) == 0 {
-		return v
-	}
-	return applied(ir.OpExcept, "", append([]*form{f, v}, path...)...)
-}
-
 func (p *prover) primitive(e *ir.Expr, args []*form) *form {
 	varies := func(f *form) bool { return f.value.IsNone() }
 	if e.Op != ir.OpRange && e.Op != ir.OpNative && !slices.ContainsFunc(args, varies) {
@@ -132,30 +140,38 @@ func (p *prover) primitive(e *ir.Expr, args []*form) *form {
 			return known(v)
 		}
 	}
+	remake := func(parts ...*form) *form { return p.primitive(e, parts) }
 	if f := p.withoutLoneStrings(e.Op, args); f != nil {
 		return f
-	} else if f := simplified(e.Op, args); f != nil {
+	} else if f := simplified(e.Op, args); f != nil && (f.parts != nil || slices.Contains(args, f)) {
 		return f
-	} else if e.Str == "" && e.Names == nil {
-		return applied(e.Op, "", args...)
+	} else if f != nil {
+		return f.from(remake, args...)
 	}
-	return applied(e.Op, fmt.Sprint(e.Str, e.Names), args...)
+	label := ""
+	if e.Str != "" || e.Names != nil {
+		label = fmt.Sprint(e.Str, e.Names)
+	}
+	f := applied(e.Op, label, args...).from(remake, args...)
+	f.op, f.names, f.isCount = e.Op, e.Names, e.Op == ir.OpCardinality || e.Op == ir.OpSize
+	return f
 }
 
 // withoutLoneStrings decides a test for a string that is taken to be absent, or gives nil.
 func (p *prover) withoutLoneStrings(op ir.Op, args []*form) *form {
-	isAbsent := func(v value.Value) bool {
-		isLone := p.absent != nil && v.Kind() == value.KindString && p.strings[0][v.Text()] != p.strings[1][v.Text()]
+	isAbsent := func(v value.Value, from *form) bool {
+		isLone := p.absent != nil && v.Kind() == value.KindString && p.words.isNew(v.Text(), from.field)
 		if isLone {
 			p.absent[v.Text()] = true
 		}
 		return isLone
 	}
 	switch {
-	case (op == ir.OpEq || op == ir.OpNe) && (isAbsent(args[0].value) || isAbsent(args[1].value)):
+	case (op == ir.OpEq || op == ir.OpNe) && (isAbsent(args[0].value, args[1]) || isAbsent(args[1].value, args[0])):
 		return known(value.Bool(op == ir.OpNe))
 	case (op == ir.OpIn || op == ir.OpNotIn) && args[1].value.Kind() == value.KindSet:
-		if others := slices.DeleteFunc(slices.Clone(args[1].value.Items()), isAbsent); len(others) < args[1].value.Len() {
+		others := slices.DeleteFunc(slices.Clone(args[1].value.Items()), func(v value.Value) bool { return isAbsent(v, args[0]) })
+		if len(others) < args[1].value.Len() {
 			args[1] = known(value.Set(others...))
 		}
 	}
@@ -237,131 +253,4 @@ func (p *prover) body(d *ir.Def) *form {
 	return applied(ir.OpLambda, "", p.form(d.Body))
 }
 
-func (p *prover) held(variable string) *form {
-	if f := p.store[variable]; f != nil {
-		return f
-	}
-	return unknown("variable " + variable)
-}
-
-// ending is where some statements leave the prover.
-type ending struct {
-	store map[string]*form
-	world *form
-}
-
-func (e ending) digest() uint64 {
-	sum := e.world.digest
-	for name, f := range e.store {
-		if f.digest != unknown("variable "+name).digest {
-			sum += hashOf(name, f.digest)
-		}
-	}
-	return sum
-}
-
-// try runs statements, and then forgets what they have assigned.
-func (p *prover) try(body []ir.Stmt) ending {
-	store, world := p.store, p.world
-	p.store = maps.Clone(store)
-	for _, s := range body {
-		p.run(s)
-	}
-	end := ending{p.store, p.world}
-	p.store, p.world = store, world
-	return end
-}
-
-func (p *prover) happen(event string, parts ...uint64) *form {
-	p.world = unknown(event, append(parts, p.world.digest)...)
-	return p.world
-}
-
-// forget gives each variable that the statements may assign a value of which only its cause is known.
-func (p *prover) forget(cause uint64, body ...ir.Stmt) {
-	ir.WalkModels(body, func(s ir.Stmt) {
-		if a, ok := s.(*ir.Assign); ok {
-			p.store[p.nameOf(a.Var)] = unknown("assigned "+p.nameOf(a.Var), cause)
-		}
-	})
-}
-
-func (p *prover) run(s ir.Stmt) {
-	switch s := s.(type) {
-	case *ir.Let:
-		p.bound[s.Name] = p.form(s.Value)
-	case *ir.Await:
-		if holds := p.form(s.Cond); holds.value != value.True {
-			p.happen("await", holds.digest)
-		}
-	case *ir.Choose:
-		p.bound[s.Name] = p.happen("choose", p.form(s.Set).digest)
-	case *ir.Goto:
-		p.happen("goto "+p.labelOf(p.side, s.Label), ending{p.store, p.world}.digest())
-	case *ir.Yield:
-		p.happen("yield", p.form(s.Value).digest, ending{p.store, p.world}.digest())
-	case *ir.Assign:
-		name := p.nameOf(s.Var)
-		p.store[name] = edited(p.held(name), p.forms(s.Path), p.form(s.Value))
-	case *ir.Read:
-		p.bound[s.Into] = p.access(s, p.form(s.Index))
-	case *ir.Write:
-		p.bound[s.Arg] = p.form(s.Value)
-		p.access(s, p.form(s.Index), p.bound[s.Arg])
-	case *ir.If:
-		p.branch(p.form(s.Cond), p.try(s.Then), p.try(s.Else))
-	case *ir.Either:
-		var ends []uint64
-		for _, b := range s.Branches {
-			ends = append(ends, p.try(b.Body).digest())
-		}
-		slices.Sort(ends)
-		p.forget(p.happen("either", ends...).digest, s)
-	case *ir.For:
-		p.loop(s)
-	}
-}
-
-func (p *prover) access(s ir.Stmt, operands ...*form) *form {
-	view, model := ir.Access(s)
-	if view.Standard {
-		return p.happen(view.Macro+" on "+p.nameOf(view.Var), digestsOf(operands)...)
-	}
-	p.forget(p.happen("macro on "+p.nameOf(view.Var), append(digestsOf(operands), p.try(model).digest())...).digest, s)
-	return p.world
-}
-
-func (p *prover) branch(holds *form, then, otherwise ending) {
-	either := func(e ending, name string) *form {
-		if f := e.store[name]; f != nil {
-			return f
-		}
-		return unknown("variable " + name)
-	}
-	for _, end := range []ending{then, otherwise} {
-		for name := range end.store {
-			p.store[name] = cases(holds, either(then, name), either(otherwise, name))
-		}
-	}
-	p.world = cases(holds, then.world, otherwise.world)
-}
-
-// loop runs one round on any values. What the loop does follows from that, its bounds and what came before.
-func (p *prover) loop(s *ir.For) {
-	before := ending{p.store, p.world}
-	from, to := p.form(s.From), p.form(s.To)
-	defer p.bindAny(s.Name)()
-	p.store = maps.Clone(p.store)
-	p.forget(p.depth, s)
-	round := p.try(s.Body)
-	isIdle := round.digest() == ending{p.store, p.world}.digest()
-	p.store = before.store
-	if isIdle {
-		return
-	}
-	all := hashOf("loop", from.digest, to.digest, before.digest(), round.digest())
-	p.forget(all, s)
-	if round.world.digest != p.world.digest {
-		p.happen("loop", all)
-	}
-}
+func (p *prover) held(variable string) *form { return ending{store: p.store}.held(variable) }

@@ -2,7 +2,6 @@ package mixed
 
 import (
 	"fmt"
-	"hash/maphash"
 	"slices"
 
 	"instep/internal/front/diag"
@@ -73,14 +72,24 @@ func turnsTo(s ir.Stmt) []turn {
 	return turns
 }
 
-var seed = maphash.MakeSeed()
-
+// hashOf is the same in every run, since waivers name edits by it.
 func hashOf(label string, parts ...uint64) uint64 {
-	sum := maphash.String(seed, label)
+	sum := scrambled(uint64(len(label)))
+	for i := range len(label) {
+		sum = scrambled(sum ^ uint64(label[i]))
+	}
 	for _, part := range parts {
-		sum = maphash.Comparable(seed, [2]uint64{sum, part})
+		sum = scrambled(scrambled(sum) + part)
 	}
 	return sum
+}
+
+// scrambled is a step of SplitMix64.
+func scrambled(n uint64) uint64 {
+	n += 0x9e3779b97f4a7c15
+	n = (n ^ n>>30) * 0xbf58476d1ce4e5b9
+	n = (n ^ n>>27) * 0x94d049bb133111eb
+	return n ^ n>>31
 }
 
 var (

@@ -12,6 +12,8 @@ type transplant struct {
 	into  *ir.Design // which gains the variables that only old code has
 	names map[*ir.Bound]*ir.Bound
 	made  map[*ir.Def]*ir.Def
+	// copied has the expressions that have been copied, which are those without a partner.
+	copied []*ir.Expr
 }
 
 func (t *transplant) name(b *ir.Bound) *ir.Bound {
@@ -44,6 +46,7 @@ func (t *transplant) def(old *ir.Def) *ir.Def {
 	if t.made[old] == nil {
 		d := new(*old)
 		t.made[old] = d
+		t.isLocal[d] = true // so that it is not taken for the new version's constant of its name
 		d.Params = t.allNames(d.Params)
 		d.Body = t.expr(d.Body)
 	}
@@ -65,6 +68,7 @@ func (t *transplant) expr(old *ir.Expr) *ir.Expr {
 		return nil
 	}
 	t.enter(old)
+	t.copied = append(t.copied, old)
 	e := new(*old)
 	e.Bound = t.name(e.Bound)
 	e.Args, e.Defs, e.Binders = nil, nil, nil

@@ -1,29 +1,46 @@
 package mixed
 
 import (
-	"crypto/sha256"
 	"fmt"
-	"path/filepath"
-	"slices"
+	"maps"
+	"strings"
 
-	"instep/internal/front/lower"
+	"instep/internal/front/ir"
 	"instep/internal/model/project"
 )
 
-// waiverFor is the name under which a design may waive that searches see each edit since an old version.
-// It goes by that version's text alone, so it is the same in every cluster, and lapses with the upgrade.
-func waiverFor(old *nodeCode) string {
-	var texts []string
-	for _, s := range old.Sources {
-		if filepath.Dir(s.Name) != lower.StandardDir {
-			texts = append(texts, s.Text)
-		}
+// idOf is the name by which a waiver goes for an edit, at all its uses and in both directions.
+// It follows from what both versions say there, so it stays when lines move, and lapses when the code changes again.
+func idOf(e edit, texts pair[uint64], codes pair[*nodeCode]) string {
+	var sum uint64
+	for side, u := range e {
+		sum += hashOf(codes[side].line(u), texts[side])
 	}
-	slices.Sort(texts)
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", texts))
-	return fmt.Sprintf("%s%x", project.EditsWaiver, sum[:6])
+	return fmt.Sprintf("%08x", uint32(hashOf("", sum)))
 }
 
-func isWaived(p *project.Project, name string) bool {
-	return slices.ContainsFunc(p.Waivers, func(w project.Waiver) bool { return w.Name == name })
+// line is the words of the line on which a use is.
+func (n *nodeCode) line(u use) string {
+	for _, s := range n.Sources {
+		if u.Line > 0 && strings.HasSuffix("/"+s.Name, "/"+u.File) {
+			return strings.Join(strings.Fields(strings.Split(s.Text, "\n")[u.Line-1]), " ")
+		}
+	}
+	return u.File
+}
+
+// textsOf is a digest of some statements as they are written.
+func (m *merger) textsOf(side int, body []ir.Stmt) (digest uint64) {
+	ir.WalkStmts(body, func(s ir.Stmt) { digest = hashOf("", digest, m.lineOf(side, s)) })
+	return digest
+}
+
+// waive gives up the edits that a design names.
+func (v *verdicts) waive(p *project.Project) {
+	for _, w := range p.Waivers {
+		ids, isForEdits := strings.CutPrefix(w.Name, project.EditsWaiver)
+		for id := range strings.FieldsSeq(ids) {
+			maps.DeleteFunc(v.unseen, func(e edit, _ []target) bool { return isForEdits && v.ids[e] == id })
+		}
+	}
 }

@@ -11,39 +11,9 @@ import (
 	"instep/internal/model/fault"
 )
 
-// verdicts says of each edit of the deployed design whether a search has seen it matter.
-type verdicts struct {
-	mu     sync.Mutex
-	unseen map[edit]bool
-}
-
-func (v *verdicts) lacks(e edit) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.unseen[e]
-}
-
-func (v *verdicts) note(seen ...edit) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, e := range seen {
-		delete(v.unseen, e)
-	}
-}
-
-// places says where the unseen edits are.
-func (v *verdicts) places() (places []string) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for e := range v.unseen {
-		places = append(places, e.String())
-	}
-	return slices.Compact(slices.Sorted(slices.Values(places)))
-}
-
 // witness looks at the states of one search for those in which an edit matters. It does if a node's next step is
 // another with that edit undone, and also another with all undone, since edits may cancel each other.
-// A step is another if what it stores or sends is. If only a volatile variable differs, that is followed until it does.
+// A step is another for each target that it leaves otherwise. If only a volatile variable differs, that is followed until it does.
 type witness struct {
 	*merger
 	verdicts *verdicts
@@ -52,11 +22,12 @@ type witness struct {
 	// hasEnoughNodes is false in a model of one node for many. That shows only an edit that changes nothing stored or replicated.
 	hasEnoughNodes bool
 
-	mu      sync.Mutex
-	seen    []edit
-	moves   []move
-	isShown []bool    // by a variable's index
-	shared  []*ir.Var // the stored variables and the links
+	mu        sync.Mutex
+	seen      []claim
+	moves     []move
+	isShown   []bool // by a variable's index
+	variables map[string]*ir.Var
+	shared    []*ir.Var // the stored variables and the links
 	// others has, for each edit and variable, a value that it would have without the edit, by the digest of one that it has.
 	others map[int]map[*ir.Var]map[uint64]value.Value
 
@@ -77,12 +48,12 @@ type move struct {
 
 // witnessOf gives the witness for the models of one configuration, or nil if nothing is left to see in them.
 func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes bool) *witness {
-	if cs.verdicts.places() == nil {
+	if cs.verdicts.isDone() {
 		return nil
 	}
 	w := &witness{merger: cs.merge(models), verdicts: cs.verdicts, isFinal: isFinal, hasEnoughNodes: hasEnoughNodes}
 	w.others = map[int]map[*ir.Var]map[uint64]value.Value{}
-	w.asked = map[int]bool{}
+	w.asked, w.variables = map[int]bool{}, map[string]*ir.Var{}
 	w.isUndone = func(number int) bool {
 		w.asked[number] = true
 		return w.undo == number || w.undo == undoAll
@@ -94,6 +65,7 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 		}
 	}
 	for _, v := range w.design.Vars {
+		w.variables[w.nameOf(v)] = v
 		w.isShown = append(w.isShown, w.shown[w.nameOf(v)])
 	}
 	w.shared = slices.DeleteFunc(slices.Clone(w.design.Vars), func(v *ir.Var) bool {
@@ -116,13 +88,6 @@ func idsOf(code *nodeCode, p *ir.Process) []value.Value {
 // compareStarts sees a changed initial value of a stored variable that steps assign. Any other must be followed.
 func (w *witness) compareStarts(s start, models pair[*nodeCode]) {
 	now := s.variable[1]
-	isAssigned := false
-	for _, step := range models[1].steps {
-		ir.WalkModels(step.Body, func(s ir.Stmt) {
-			a, ok := s.(*ir.Assign)
-			isAssigned = isAssigned || ok && a.Var == now
-		})
-	}
 	for _, self := range idsOf(models[1], now.Process) {
 		var values pair[value.Value]
 		var err error
@@ -136,8 +101,9 @@ func (w *witness) compareStarts(s start, models pair[*nodeCode]) {
 		}
 		switch {
 		case err != nil || alike(values[0], values[1]):
-		case now.InitIn || isAssigned && w.shown[w.nameOf(now)]:
-			w.report(s.number, w.hasEnoughNodes)
+		case w.isStoredAtOnce(s) && w.hasEnoughNodes:
+			w.report(claim{edit: w.edits[s.number]})
+		case w.isStoredAtOnce(s):
 		default:
 			w.follow(s.number, now, values[1], values[0])
 		}
@@ -163,17 +129,19 @@ func (w *witness) watch(mixed *ir.Design, versions *ir.Var) {
 		ir.Named{Name: "EditsAreWatched", Expr: operation(ir.OpImplies, goesOn, fault.Native("Watch", w.see, state))})
 }
 
-func (w *witness) isWanted(number int) bool {
-	return w.verdicts.lacks(w.edits[number]) && !slices.Contains(w.seen, w.edits[number])
+// wanted gives the targets in which an edit is still to be seen.
+func (w *witness) wanted(number int) []target {
+	targets := w.verdicts.lacks(w.edits[number])
+	if w.isFinal {
+		return targets
+	}
+	return slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return slices.Contains(w.seen, claim{w.edits[number], t}) })
 }
 
-func (w *witness) report(number int, counts bool) {
-	if !counts {
-		return
-	}
-	w.seen = append(w.seen, w.edits[number])
+func (w *witness) report(c claim) {
+	w.seen = append(w.seen, c)
 	if w.isFinal {
-		w.verdicts.note(w.edits[number])
+		w.verdicts.note(c)
 	}
 }
 
@@ -182,7 +150,7 @@ func (w *witness) see(variables value.Value) value.Value {
 	defer w.mu.Unlock()
 	var wanted []int
 	for number := range w.edits {
-		if w.isWanted(number) {
+		if len(w.wanted(number)) > 0 {
 			wanted = append(wanted, number)
 		}
 	}
@@ -203,7 +171,8 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 	for _, number := range wanted {
 		for v, others := range w.others[number] {
 			if other, ok := others[ownPart(state, v, m.self).Digest()]; ok {
-				w.weigh(number, m, now, w.take(m, withOwnPart(state, v, m.self, other), undoNone))
+				without := w.take(m, withOwnPart(state, v, m.self, other), undoNone)
+				w.weigh(number, m, now, without, without)
 			}
 		}
 		// What a constant does in the new version, that version's own checks show. It must be seen while a node is still old.
@@ -213,31 +182,80 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 		if old == nil {
 			old = w.take(m, state, undoAll)
 		}
-		if old.shown == now.shown && w.unmatched(now, old) == nil && w.unmatched(old, now) == nil {
+		if old.shown == now.shown && w.covers(now, old) && w.covers(old, now) {
 			continue
 		}
-		if without := w.take(m, state, number); without.shown == now.shown || old.shown != now.shown {
-			w.weigh(number, m, now, without)
-		}
+		w.weigh(number, m, now, w.take(m, state, number), old)
 	}
 }
 
-// weigh compares a move with what it would be without an edit.
-func (w *witness) weigh(number int, m move, now, without *successors) {
-	if now.shown != without.shown {
-		own := slices.DeleteFunc(slices.Clone(now.all), func(s successor) bool { return without.find(s.shown) != nil })
-		isLocal := len(own) > 0 && !slices.ContainsFunc(own, func(s successor) bool {
-			return !slices.ContainsFunc(without.all, func(t successor) bool { return s.shared == t.shared })
-		})
-		w.report(number, w.hasEnoughNodes || isLocal)
-		return
+// weigh compares a move with what it would be without an edit, and without all.
+func (w *witness) weigh(number int, m move, now, without, old *successors) {
+	if now.shown != without.shown && (w.hasEnoughNodes || isLocal(now, without)) {
+		for _, t := range w.wanted(number) {
+			if w.differIn(t, now, without) && w.differIn(t, now, old) {
+				w.report(claim{w.edits[number], t})
+			}
+		}
 	}
-	for _, s := range w.unmatched(now, without) {
+	for i, s := range now.all {
 		other := without.find(s.shown)
+		if other == nil && len(now.all) == len(without.all) {
+			other = &without.all[i]
+		}
+		if other == nil || w.has(without, s) {
+			continue
+		}
 		for _, v := range w.differences(s, *other) {
 			w.follow(number, v, ownPart(s.state, v, m.self), ownPart(other.state, v, m.self))
 		}
 	}
+}
+
+// isLocal reports whether a move that differs stores the same, and sends other nodes the same.
+func isLocal(now, without *successors) bool {
+	own := slices.DeleteFunc(slices.Clone(now.all), func(s successor) bool { return without.find(s.shown) != nil })
+	return len(own) > 0 && !slices.ContainsFunc(own, func(s successor) bool {
+		return !slices.ContainsFunc(without.all, func(t successor) bool { return s.shared == t.shared })
+	})
+}
+
+// differIn reports whether two moves can leave different things in a target. One that fails leaves nothing to compare.
+func (w *witness) differIn(t target, a, b *successors) bool {
+	if t == (target{}) || a.hasFailed != b.hasFailed {
+		return a.shown != b.shown
+	}
+	v := w.variables[t.variable]
+	changes := func(moved *successors) map[uint64]bool {
+		digests := map[uint64]bool{}
+		for _, s := range moved.all {
+			if v == nil || s.from == nil {
+				continue
+			}
+			if digest := digestOf(s.state[v.Index], t.field); digest != digestOf(s.from[v.Index], t.field) {
+				digests[digest] = true
+			}
+		}
+		return digests
+	}
+	return !maps.Equal(changes(a), changes(b))
+}
+
+// digestOf is one of all that v has in a field, at any depth, or of v itself without a field.
+func digestOf(v value.Value, field string) (sum uint64) {
+	if field == "" {
+		return v.Digest()
+	} else if kind := v.Kind(); kind != value.KindSeq && kind != value.KindSet && kind != value.KindFunc {
+		return 0
+	}
+	for i, item := range v.Items() {
+		if v.Kind() == value.KindFunc && v.Key(i).Kind() == value.KindString && v.Key(i).Text() == field {
+			sum += hashOf("", item.Digest())
+		} else {
+			sum += digestOf(item, field)
+		}
+	}
+	return sum
 }
 
 // follow notes that without an edit, v could be other where it is held.
@@ -255,12 +273,14 @@ func (w *witness) follow(number int, v *ir.Var, held, other value.Value) {
 
 // successors is all that a move can do in one state.
 type successors struct {
-	all   []successor
-	shown uint64 // a digest of the set of theirs
+	all       []successor
+	hasFailed bool
+	shown     uint64 // a digest of the set of theirs
 }
 
 type successor struct {
 	state  eval.State
+	from   eval.State
 	shown  uint64 // a digest of what it stores and sends
 	shared uint64 // of as much of that as is stored, or goes to another node
 }
@@ -282,7 +302,7 @@ func (w *witness) take(m move, state eval.State, undo int) *successors {
 		taken.all = append(taken.all, s)
 	}
 	err := m.Successors(state, func(next eval.State) bool {
-		s := successor{state: next.Clone()}
+		s := successor{state: next.Clone(), from: state}
 		for i, v := range w.design.Vars {
 			if next[i] != state[i] && w.isShown[i] && !alike(next[i], state[i]) {
 				s.shown += hashOf(v.Name, next[i].Digest())
@@ -296,19 +316,20 @@ func (w *witness) take(m move, state eval.State, undo int) *successors {
 	})
 	if err != nil {
 		add(successor{state: state, shown: 1})
+		taken.hasFailed = true
 	}
 	add(successor{state: state})
 	return taken
 }
 
-// unmatched gives the successors of a that b lacks, although it has one that stores and sends the same.
-func (w *witness) unmatched(a, b *successors) (own []successor) {
-	for _, s := range a.all {
-		if !slices.ContainsFunc(b.all, func(t successor) bool { return s.shown == t.shown && w.differences(s, t) == nil }) {
-			own = append(own, s)
-		}
-	}
-	return own
+// has reports whether a move has a successor like s.
+func (w *witness) has(moved *successors, s successor) bool {
+	return slices.ContainsFunc(moved.all, func(t successor) bool { return s.shown == t.shown && w.differences(s, t) == nil })
+}
+
+// covers reports whether a has each successor of b.
+func (w *witness) covers(a, b *successors) bool {
+	return !slices.ContainsFunc(b.all, func(s successor) bool { return !w.has(a, s) })
 }
 
 // differences gives the volatile variables in which two successors differ.

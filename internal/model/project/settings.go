@@ -59,8 +59,8 @@ type Waiver struct {
 	Reason string `toml:"reason"`
 }
 
-// EditsWaiver begins the name of a waiver that is for upgrades from one version, and not for `build`.
-const EditsWaiver = "edits since "
+// EditsWaiver begins the name of a waiver that is for upgrades, and not for `build`. The ids of some edits follow.
+const EditsWaiver = "edits "
 
 // Check is one run of the model checker. Its files are named relative to the settings file.
 type Check struct {

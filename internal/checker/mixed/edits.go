@@ -1,0 +1,120 @@
+package mixed
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"instep/internal/front/diag"
+)
+
+// edit is one use of a place at which the versions may differ: in the old one's text, and in the new one's.
+// One may be missing. The edit for some strings has those in place of both files.
+type edit pair[use]
+
+// use is a place, and the calls of macros and operators that lead to it.
+type use struct {
+	diag.Pos
+	calls string
+}
+
+// within is the way to what is called at a place.
+func (u use) within(call diag.Pos) use {
+	if call.Line > 0 {
+		u.calls = fmt.Sprintf("%s:%d:%d %s", filepath.Base(call.File), call.Line, call.Col, u.calls)
+	}
+	return u
+}
+
+func (u use) at(pos diag.Pos) use {
+	pos.File = filepath.Base(pos.File)
+	return use{pos, u.calls}
+}
+
+func (u use) String() string {
+	text := fmt.Sprintf("%s:%d", u.File, u.Line)
+	for call := range strings.FieldsSeq(u.calls) {
+		text += " from " + call[:strings.LastIndex(call, ":")]
+	}
+	return text
+}
+
+func (e edit) reversed() edit { return edit{e[1], e[0]} }
+
+func (e edit) isForStrings() bool { return e[0].Line == 0 && e[1].Line == 0 }
+
+func (e edit) String() string {
+	if e.isForStrings() {
+		return "the tests for " + strings.Trim(e[0].File, "[]")
+	} else if e[1].Line == 0 {
+		return e[0].String() + ", in the old version"
+	}
+	return e[1].String()
+}
+
+// target is a stored variable, a link or a port, or a field within it. The zero target stands for any.
+type target struct{ variable, field string }
+
+func (t target) String() string {
+	name := t.variable[strings.LastIndex(t.variable, ".")+1:]
+	if t.field != "" {
+		return fmt.Sprintf("the field %s in %s", t.field, name)
+	}
+	return name
+}
+
+// claim says that an edit can change a target. A search must see it do so.
+type claim struct {
+	edit
+	target target
+}
+
+// verdicts has the claims of the deployed design that no search has seen.
+type verdicts struct {
+	mu     sync.Mutex
+	unseen map[edit][]target
+	ids    map[edit]string // by which waivers name the edits
+}
+
+func (v *verdicts) lacks(e edit) []target {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.unseen[e]
+}
+
+func (v *verdicts) isDone() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.unseen) == 0
+}
+
+func (v *verdicts) note(seen ...claim) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range seen {
+		v.unseen[c.edit] = slices.DeleteFunc(slices.Clone(v.unseen[c.edit]), func(t target) bool { return t == c.target })
+		if len(v.unseen[c.edit]) == 0 {
+			delete(v.unseen, c.edit)
+		}
+	}
+}
+
+// places says where the unseen edits are. It gives one use of each.
+func (v *verdicts) places() (places []string) {
+	uses := map[string][]string{}
+	for e, targets := range v.unseen {
+		text := e.String()
+		if !slices.Contains(targets, target{}) {
+			text += ", as far as it reaches " + slices.MinFunc(targets, func(a, b target) int { return cmp.Compare(a.String(), b.String()) }).String()
+		}
+		uses[v.ids[e]] = append(uses[v.ids[e]], text)
+	}
+	for id := range maps.Keys(uses) {
+		places = append(places, fmt.Sprintf("%s (edit %s)", slices.Min(uses[id]), id))
+	}
+	return slices.Sorted(slices.Values(places))
+}

@@ -1,0 +1,156 @@
+package mixed
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+)
+
+// speller makes random expressions of two integers, a string, a sequence and a record.
+type speller struct {
+	*rand.Rand
+	names []*ir.Bound
+}
+
+func number(n int) *ir.Expr  { return &ir.Expr{Op: ir.OpInt, Int: int64(n)} }
+func text(s string) *ir.Expr { return &ir.Expr{Op: ir.OpString, Str: s} }
+
+func (s speller) name(i int) *ir.Expr   { return &ir.Expr{Op: ir.OpBound, Bound: s.names[i]} }
+func (s speller) word() *ir.Expr        { return text([]string{"a", "b"}[s.IntN(2)]) }
+func (s speller) op(ops ...ir.Op) ir.Op { return ops[s.IntN(len(ops))] }
+
+func (s speller) integer(depth int) *ir.Expr {
+	switch n := s.IntN(12); {
+	case depth > 0 && n < 3:
+		return operation(s.op(ir.OpAdd, ir.OpSub, ir.OpAdd, ir.OpSub, ir.OpMul, ir.OpDiv), s.integer(depth-1), s.integer(depth-1))
+	case depth > 0 && n < 6:
+		return operation(ir.OpIf, s.condition(depth-1), s.integer(depth-1), s.integer(depth-1))
+	case depth > 0 && n < 7:
+		return operation(ir.OpApply, s.record(depth-1), s.word())
+	case n == 7 && s.IntN(8) == 0:
+		return number(math.MaxInt64 >> s.IntN(4))
+	case n == 8:
+		return operation(ir.OpLen, s.name(3))
+	case n%2 == 0:
+		return s.name(s.IntN(2))
+	}
+	return number(s.IntN(4) - 1)
+}
+
+func (s speller) record(depth int) *ir.Expr {
+	switch n := s.IntN(3); {
+	case depth > 0 && n > 0:
+		return &ir.Expr{Op: ir.OpExcept, Bound: &ir.Bound{}, Args: []*ir.Expr{s.record(depth - 1), s.integer(depth - 1), s.word()}}
+	case n == 1:
+		return &ir.Expr{Op: ir.OpRecord, Names: []string{"a", "b"}, Args: []*ir.Expr{s.integer(0), s.integer(0)}}
+	}
+	return s.name(4)
+}
+
+func (s speller) condition(depth int) *ir.Expr {
+	switch n := s.IntN(12); {
+	case depth > 0 && n < 4:
+		return operation(s.op(ir.OpAnd, ir.OpOr, ir.OpImplies, ir.OpEquiv), s.condition(depth-1), s.condition(depth-1))
+	case depth > 0 && n < 5:
+		return operation(ir.OpNot, s.condition(depth-1))
+	case n == 5:
+		return operation(ir.OpEq, s.name(2), s.word())
+	case n == 6:
+		return operation(ir.OpEq, s.name(3), &ir.Expr{Op: ir.OpTuple})
+	case n == 7:
+		return operation(ir.OpIn, s.integer(0), operation(s.op(ir.OpRange, ir.OpSet), s.integer(0), s.integer(0)))
+	}
+	return operation(s.comparison(), s.integer(max(depth-1, 0)), s.integer(max(depth-1, 0)))
+}
+
+func (s speller) comparison() ir.Op {
+	return s.op(ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe, ir.OpEq, ir.OpNe)
+}
+
+// respelt has e's value.
+func (s speller) respelt(e *ir.Expr) *ir.Expr {
+	e = withArgs(e, s.respelt)
+	not := func(e *ir.Expr) *ir.Expr { return operation(ir.OpNot, e) }
+	switch a := e.Args; {
+	case s.IntN(2) == 0:
+	case e.Op == ir.OpAnd:
+		return not(operation(ir.OpOr, not(a[1]), not(a[0])))
+	case e.Op == ir.OpOr:
+		return operation(ir.OpIf, a[0], &ir.Expr{Op: ir.OpBool, Int: 1}, a[1])
+	case e.Op == ir.OpGt:
+		return operation(ir.OpGe, a[0], operation(ir.OpAdd, a[1], number(1)))
+	case e.Op == ir.OpLe:
+		return operation(ir.OpOr, operation(ir.OpEq, a[1], a[0]), operation(ir.OpGt, a[1], a[0]))
+	case e.Op == ir.OpIf:
+		return operation(ir.OpCase, not(a[0]), a[2], a[0], a[1])
+	case e.Op == ir.OpAdd && a[1].Op == ir.OpIf:
+		b := a[1].Args
+		return operation(ir.OpIf, b[0], operation(ir.OpAdd, b[1], a[0]), operation(ir.OpAdd, a[0], b[2]))
+	}
+	return e
+}
+
+// slipped is e with about one mistake.
+func (s speller) slipped(e *ir.Expr) *ir.Expr {
+	e = withArgs(e, func(arg *ir.Expr) *ir.Expr { return arg })
+	switch {
+	case len(e.Args) > 0 && s.IntN(4) > 0:
+		i := s.IntN(len(e.Args))
+		e.Args[i] = s.slipped(e.Args[i])
+	case e.Op >= ir.OpLt && e.Op <= ir.OpGe:
+		e.Op = s.comparison()
+	case e.Op == ir.OpAnd || e.Op == ir.OpOr:
+		e.Op = ir.OpAnd + ir.OpOr - e.Op
+	case e.Op == ir.OpString:
+		return s.word()
+	case e.Op == ir.OpInt || e.Op == ir.OpLen || slices.Contains(s.names[:2], e.Bound):
+		return s.integer(0)
+	}
+	return e
+}
+
+func (s speller) state() []*ir.Expr {
+	small := func() *ir.Expr { return number(s.IntN(7) - 3) }
+	return []*ir.Expr{
+		small(), small(), text([]string{"a", "b", "c"}[s.IntN(3)]), {Op: ir.OpTuple, Args: slices.Repeat([]*ir.Expr{small()}, s.IntN(3))},
+		{Op: ir.OpRecord, Names: []string{"a", "b"}, Args: []*ir.Expr{small(), small()}},
+	}
+}
+
+func TestWhatTheProverShowsTheEvaluatorFinds(t *testing.T) {
+	t.Parallel()
+	s := speller{rand.New(rand.NewPCG(1, 2)), []*ir.Bound{{Name: "x"}, {Name: "y"}, {Name: "w"}, {Name: "s"}, {Name: "r"}}}
+	const rounds = 4000
+	var missed, slipsShown int
+	for round := range rounds {
+		code := &nodeCode{machine: eval.New(&ir.Design{}).Machine()}
+		p := &prover{naming: &naming{}, deployed: pair[*nodeCode]{code, code}, bound: map[*ir.Bound]*form{}}
+		old := []func(int) *ir.Expr{s.integer, s.condition, s.record}[round%3](1 + round/3%3)
+		missed += count(!p.agree(old, s.respelt(old)))
+		now := s.respelt(s.slipped(old))
+		if textOf(old) == textOf(now) || !p.agree(old, now) {
+			continue
+		}
+		slipsShown++
+		for range 60 {
+			state, holes := s.state(), computation{holes: s.names}
+			var values pair[value.Value]
+			var isDefined pair[bool]
+			for side, e := range []*ir.Expr{old, now} {
+				values[side], isDefined[side] = code.evaluate(holes.filled(e, state))
+			}
+			if isDefined[0] && isDefined[1] && !alike(values[0], values[1]) {
+				t.Fatalf("round %d: the prover takes %s for %s", round, values[0], values[1])
+			}
+		}
+	}
+	t.Logf("%d of %d respellings were missed, and %d slips were harmless", missed, rounds, slipsShown)
+	if missed > rounds/50 || slipsShown < rounds/10 {
+		t.Fail()
+	}
+}

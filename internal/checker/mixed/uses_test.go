@@ -1,0 +1,103 @@
+package mixed_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
+)
+
+// Each change shows in the model, where it breaks nothing. It reaches the balance only with a larger deposit than the model's.
+func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
+	const (
+		reply  = "balance |-> balance]"
+		fee    = `Max(Floor, n \div Den)`
+		inline = `balance := balance + log[applied] - Max(Floor, log[applied] \div Den);`
+		dearer = `Max(Floor, (log[applied] + log[applied] * (log[applied] - 1) * (log[applied] - 2) * (log[applied] - 3)) \div Den)`
+	)
+	// This is more than before from 4 on, and has no limit.
+	steeper := []string{fee, fee + " + n * (n - 1) * (n - 2) * (n - 3)"}
+	// These make the fee, and a quote that is another for a deposit of 1.
+	rate := []string{"Fee(n) ==", "Rate == 0  Fee(n) =="}
+	raised := []string{"Fee(n) ==", "Rate == 1  Fee(n) =="}
+	const part = " * log[applied] * (log[applied] - 1) * (log[applied] - 2) * (log[applied] - 3)"
+	for name, test := range map[string]struct {
+		both, old, next []string
+		settings        string // of the new version
+	}{
+		"a quote in a reply": {both: []string{reply, "balance |-> balance + 0 * applied + Fee(r.body + 1000)]"}, next: steeper},
+		"a quote and a rate": {both: []string{reply, "balance |-> Fee(r.body * 1000)]"}, next: doubled},
+		"a quote in the same variable": {
+			both: append(withVariable("fees = <<0, 0>>, \\* @durable"),
+				charge, "fees := <<Fee(log[applied] + 1000), fees[2] + Fee(log[applied])>>; balance := balance + log[applied];",
+				"balance[1] = balance[2]", "fees[1][2] = fees[2][2]"),
+			next: steeper,
+		},
+		"a quote by a macro": {
+			both: append(withVariable("quote = 0, \\* @durable"),
+				"    archetype", "macro Take(from, n) { from := from - "+fee+"; }\n archetype",
+				charge, "Take(balance, log[applied]); quote := 0; Take(quote, log[applied] * 1000);"),
+			next: doubled,
+		},
+		"one name for two variables": {
+			both: append(withVariable("shown = 0, \\* @durable"), charge, "with (rate = Rate) { shown := rate; balance := balance + rate"+part+"; };"),
+			old:  rate, next: raised,
+		},
+		"one name for two fields": {
+			both: append(withVariable("books = [shown |-> 0, kept |-> 0], \\* @durable"), "balance[1] = balance[2]", "books[1].kept = books[2].kept",
+				charge, "with (rate = Rate) { books := [shown |-> rate, kept |-> books.kept + rate"+part+"]; };"),
+			old: rate, next: raised,
+		},
+		"one variable for a reply and a balance": {
+			both: append(withVariable("rate = Rate,"), reply, "balance |-> rate]", charge, "balance := balance + rate"+part+";"),
+			old:  rate, next: raised,
+		},
+		"one condition for two variables": {
+			both: append(withVariable("shown = 0, \\* @durable"), charge, "if (Rate > 0) { shown := 1; balance := balance + 1"+part+"; };"),
+			old:  rate, next: raised,
+		},
+		"code that moves to another label": {
+			old: []string{charge, inline},
+			next: append(withVariable("due = 0,"), "applied := applied + 1;", "due := log[applied + 1];\n pay: applied := applied + 1;",
+				charge, "balance := balance + due - "+strings.ReplaceAll(dearer, "log[applied]", "due")+";"),
+		},
+		"a variable that is converted": {
+			old: []string{charge, inline},
+			next: []string{
+				charge, "cents := cents + 100 * (log[applied] - " + dearer + ");", "balance = 0;", "cents = 0;",
+				reply, `balance |-> cents \div 100]`, "balance[1] = balance[2]", "cents[1] = cents[2]",
+			},
+			settings: "[[migration]]\nname = 'cents'\nforward.cents = '100 * old.balance'\n",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			with := func(more ...string) (old, next mixed.Version) {
+				more = append(more, "Deposits = 2", "Deposits = 1")
+				return bank(t, test.old, test.both, more), versionOf(t, "testdata/bank", test.settings, slices.Concat(test.next, test.both, more)...)
+			}
+			old, next := with()
+			requireVerdict(t, old, next, explore.Incomplete, "because of bank.tla:")
+			old, next = with("{0, 1, 2, 3}", "{0, 1, 2, 3, 1000}")
+			requireVerdict(t, old, next, explore.Invariant, "")
+		})
+	}
+}
+
+// A name is any bytes, so old nodes store and apply one that only the new version tests for. The model only asks for its quote.
+func TestEachTestForAStringThatOldNodesCanHoldIsAnEdit(t *testing.T) {
+	t.Parallel()
+	with := func(payers, charged, quoted string) mixed.Version {
+		return bank(t, []string{
+			"@type: Int ->", "@type: {who: Bytes, n: Int} ->", "r.body > 0", "r.body.n > 0", "Fee(n) ==", `Payers == ` + payers + ` Fee(n) ==`,
+			"asked, 0, n);", `asked, 0, [who |-> who, n |-> n]);`, "n \\in Amounts)", `n \in {0, 1}, who \in IF n = 0 THEN {"vip"} ELSE Payers)`,
+			charge, "with (d = log[applied]) { balance := balance + d.n - " + charged + "; };", "balance |-> balance]", "balance |-> " + quoted + "]",
+		})
+	}
+	for payers, want := range map[string]explore.Verdict{`{"al"}`: explore.Incomplete, `{"al", "vip"}`: explore.Invariant} {
+		next := with(payers, `(IF d.who = "vip" THEN 0 ELSE 1)`, `IF r.body.who = "vip" THEN 0 ELSE 1`)
+		requireVerdict(t, with(payers, "1", "1"), next, want, "")
+	}
+}
