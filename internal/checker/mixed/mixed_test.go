@@ -379,7 +379,7 @@ func TestOldNodesRunInTheNewEnvironment(t *testing.T) {
 func TestABoxedRecordThatLacksAFieldIsFound(t *testing.T) {
 	t.Parallel()
 	const take = "last := m.what;"
-	boxed := []string{"last = [sum |-> 0];", "last = [sum |-> 0], \\* @durable\n kept = <<>>; \\* @durable @type: Any;\n"}
+	boxed := []string{"last = [sum |-> 0];  \\* @durable", "last = [sum |-> 0], \\* @durable\n kept = <<>>; \\* @durable @type: Any;\n"}
 	old := version(t, "", append(boxed, take, take+" kept := <<m.what>>;")...)
 	next := version(t, "[[migration]]\nname = 'origin'\nfields.origin = '0'\n",
 		boxed[0], strings.Replace(boxed[1], "0]", "0, origin |-> 0]", 1), "[sum |-> total]", "[sum |-> total, origin |-> 0]",

@@ -67,7 +67,7 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 			old: []string{charge, inline},
 			next: []string{
 				charge, "cents := cents + 100 * (log[applied] - " + dearer + ");", "balance = 0;", "cents = 0;",
-				reply, `balance |-> cents \div 100]`, "balance[1] = balance[2]", "cents[1] = cents[2]",
+				reply, "balance |-> cents]", "balance[1] = balance[2]", "cents[1] = cents[2]",
 			},
 			settings: "[[migration]]\nname = 'cents'\nforward.cents = '100 * old.balance'\n",
 		},
