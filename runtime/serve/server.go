@@ -43,7 +43,9 @@ type server struct {
 	calls    chan func()
 	core     *tune.CoreGauge // nil if the loop is pinned
 
-	recalls  chan struct{} // takes an order to restart while the host waits for other machines
+	recalls chan struct{} // takes an order to restart while the host waits for other machines
+	// rosters takes cluster files to a host that waits in a full stop, and so has no loop.
+	rosters  chan *deploy.Cluster
 	tookOver chan struct{} // closed once it waits for none
 
 	lock       *machine.Held
@@ -102,7 +104,7 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: messages.Logger().With("host", o.id), Options: o.Options},
 		machine:  m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
 		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){messages.Flush, lock.Release},
-		recalls: make(chan struct{}), tookOver: make(chan struct{}),
+		recalls: make(chan struct{}), rosters: make(chan *deploy.Cluster), tookOver: make(chan struct{}),
 		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)), troubles: troubles{spells: map[int]*spell{}},
 	}
 	if err := s.openDisk(); err != nil {
@@ -333,8 +335,11 @@ func (s *server) reconfigure(c *deploy.Cluster) error {
 	} else if c.Hosts[id].Generation != old.Hosts[id].Generation {
 		s.halt, s.again, s.failure = true, false, replaced(c.Hosts[id])
 		return nil
-	} else if err := s.host.Reconfigure(c); err != nil {
-		return err
+	}
+	if s.host != nil { // there is none while it waits in a full stop
+		if err := s.host.Reconfigure(c); err != nil {
+			return err
+		}
 	}
 	s.config.Cluster = c
 	for _, r := range s.routers {

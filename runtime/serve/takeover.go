@@ -150,6 +150,10 @@ func (s *server) awaitOthers(ctx context.Context) error {
 		case <-time.After(pause):
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case c := <-s.rosters:
+			if err := cmp.Or(s.reconfigure(c), s.failure); err != nil {
+				return err
+			}
 		case <-s.recalls:
 			return cmp.Or(machine.Sleep(ctx, answerLinger), errRecalled)
 		}

@@ -234,19 +234,11 @@ func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	failed := admin.Each(hosts, func(host int) error {
-		has, err := r.admin.Versions(ctx, host)
-		if err == nil && r.tool != nil && has.ToolSum != r.toolSum {
-			err = r.admin.StoreTool(ctx, host, r.tool)
+		err := r.prepareMachine(ctx, host)
+		if err != nil && r.displace(ctx, s, host) {
+			err = r.prepareMachine(ctx, host)
 		}
-		for _, bundle := range r.bundles {
-			if err == nil && (!slices.Contains(has.Stored, bundle.Schema.Hash) || bundle.Design[versions.InitialFile] != nil) {
-				err = r.admin.Store(ctx, host, bundle)
-			}
-		}
-		if err != nil || r.source == r.target {
-			return err
-		}
-		return r.admin.Begin(ctx, host, r.upgrade)
+		return err
 	})
 	for _, host := range hosts {
 		r.prepared[r.Hosts[host].Machine] = failed[host] == nil
@@ -262,6 +254,23 @@ func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
 		}
 	}
 	return nil
+}
+
+// prepareMachine sends them to the machine of a host, and begins the upgrade there.
+func (r *roller) prepareMachine(ctx context.Context, host int) error {
+	has, err := r.admin.Versions(ctx, host)
+	if err == nil && r.tool != nil && has.ToolSum != r.toolSum {
+		err = r.admin.StoreTool(ctx, host, r.tool)
+	}
+	for _, bundle := range r.bundles {
+		if err == nil && (!slices.Contains(has.Stored, bundle.Schema.Hash) || bundle.Design[versions.InitialFile] != nil) {
+			err = r.admin.Store(ctx, host, bundle)
+		}
+	}
+	if err != nil || r.source == r.target {
+		return err
+	}
+	return r.admin.Begin(ctx, host, r.upgrade)
 }
 
 // reviveHosts starts the dead hosts of a cluster on this machine, since nothing else would. They start as the target.

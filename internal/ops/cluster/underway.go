@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,4 +103,25 @@ func (f *Folder) forgetFruitless(ctx context.Context) error {
 		return nil
 	}
 	return f.versions().Abandon()
+}
+
+// displace ends an upgrade that another command has begun on a host's machine, if no host there has taken it, and reports whether it did.
+// Only an upgrade that some host has taken, or that goes back, may do so. So of two that have just begun, neither goes on.
+func (r *roller) displace(ctx context.Context, s *Status, host int) bool {
+	if r.source == r.target {
+		return false
+	}
+	origin := r.upgrade.From.Hash
+	isTaken := func(h int) bool { return s.placed(h) != nil && s.placed(h).Design == r.upgrade.To.Hash }
+	if r.target.hash() != origin && !slices.ContainsFunc(r.allHosts(), isTaken) {
+		return false
+	}
+	for _, h := range r.HostsOf(r.Hosts[host].Machine) {
+		has, err := r.admin.Versions(ctx, h)
+		if err != nil || !has.UnderWay || has.Installed != origin || cmp.Or(has.Chosen.Hash, origin) != origin ||
+			s.reports[h] == nil || s.reports[h].Design != origin {
+			return false
+		}
+	}
+	return r.admin.Finish(ctx, host, origin) == nil
 }

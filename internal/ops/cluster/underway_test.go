@@ -268,3 +268,43 @@ func TestAMigrationThatNoHostHasTakenBlocksNoFullStop(t *testing.T) {
 	noError(t, err)
 	p.pay(0, "<<2, {0, 2}, FALSE, 1>>")
 }
+
+func TestAMachineThatAFullStopWaitsForIsReplaced(t *testing.T) {
+	f := newDuo(t, "on", "off")
+	f.missSecond()
+	must(f.machines[1].Down(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if r := must(f.Replace(ctx, map[string]string{"m1": "127.0.0.2"})); !r.Fenced {
+		t.Fatal(r)
+	}
+	dir := filepath.Join(t.TempDir(), "new")
+	noError(t, exec.Command("cp", "-a", f.Dir, dir).Run())
+	fresh := must(Open(dir))
+	t.Cleanup(func() { _ = fresh.Remove(context.Background()) })
+	noError(t, fresh.AcceptLoss(1))
+	supervise(fresh, "m1")
+	f.awaitRoles("waiting", RoleRunning)
+	noError(t, f.stopFor(t.Context(), "v2", nil))
+	if mode := f.ask(0, "off"); mode != "on" {
+		t.Errorf("the node that waited has the mode %q", mode)
+	}
+}
+
+func TestTwoUpgradesThatHaveBegunCanBeUndone(t *testing.T) {
+	p, machines := purses(t, purseDesign(t, ""), func(*Folder) {})
+	p[1].pay(7, "<<7, {0, 7}, FALSE, 1>>")
+	// A command begins in its own folder, and these two are cut short there.
+	begin := func(f *Folder, design *project.Project) {
+		o := Options{Build: build.Options{Project: design, Unchecked: true}}
+		target := must(f.buildVersion(t.Context(), o))
+		noError(t, newRoller(f, must(f.sourceFor(t.Context(), target)), target, UpgradeOptions{Options: o}).begin())
+	}
+	cents := purseDesign(t, inCents)
+	begin(p[0].Folder, cents)
+	begin(machines[1], purseDesign(t, "", "Len(paid)", "-Len(paid)"))
+	p[0].change(cents, false, "between other versions")
+	p[0].change(nil, false, "")
+	p[0].change(cents, false, "")
+	p[1].pay(0, "<<700, {0, 7}, FALSE, 1>>")
+}
