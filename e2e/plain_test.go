@@ -75,3 +75,10 @@ func TestAPlainRecordingOfTheReleaseStillPasses(t *testing.T) {
 		t.Errorf("the verdict is %+v", v)
 	}
 }
+
+func TestMessagesForAThreadThatIsDoneHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "testdata/threads"), "--unchecked")
+	c.awaitShown("Worker.seen", "30")
+	c.verify()
+}

@@ -56,6 +56,8 @@ func (w *writer) expr(e *types.Expr) goExpr {
 		return w.machine.field(e.Var)
 	case ir.OpFlushed:
 		return w.machine.node.Dot(w.machine.flushed[e.Var])
+	case types.OpDone:
+		return w.machine.label(e.Process).Op(token.EQL, inNode("Done"))
 	case types.OpSelf:
 		return w.machine.node.Dot(w.machine.selves[e.Process])
 	case ir.OpBound:

@@ -61,6 +61,8 @@ func TestWhatHasNoValueIsNotGivenOne(t *testing.T) {
 		{`with (next = [r EXCEPT !.b = <<2>>]) { if (x = 1) { r := next; }; s := next.b; }`, "no arm"},
 		{`f := [c \in 6..7 |-> IF c = 6 THEN 0 ELSE f[c]]`, "outside the function's domain"},
 		{`f := [c \in DOMAIN f |-> IF x = 0 /\ c = hold.card THEN 0 ELSE f[c]]`, "before it has a value"},
+		{`if (10 \div x > 0) { skip; }`, "zero"},
+		{`for (i \in 1..f[x]) { skip; }`, "outside the function's domain"},
 		{`x := Times(1, f[x])`, "outside the function's domain"},
 		{`x := Find(s, 3, Assert(FALSE, "absent"))`, "no value"},
 		{`x := Cardinality({g \in [1..x + 20 -> 1..x + 20] : g[1] # g[2]})`, "too large"},
@@ -94,11 +96,13 @@ func TestANameForWhatCannotBeBuiltKeepsItsValue(t *testing.T) {
 	}
 	archetypes = append(archetypes, `(ref g) { l: with (v = Fresh) { g := 7; assert 1 \in v; }; }`)
 	design := module(`Above(k) == {n \in Nat : n > k}`, `define { Fresh == Above(g) }`, "variables g = 0;", archetypes...)
-	for i, o := range compileAndRun(t, design).outcomes {
+	run := compileAndRun(t, design)
+	for i, o := range run.outcomes {
 		if !o.Done {
 			t.Errorf("%s: %s", archetypes[i], o.Fault)
 		}
 	}
+	run.agree(t)
 }
 
 // Even reading a table writes to it, so the node and the thread that writes its checkpoint must not have one in common.

@@ -67,6 +67,8 @@ func (w *writer) statement(s *types.Stmt, rest []*types.Stmt) (returns bool) {
 		w.do(inData("Assert").Call(w.expr(s.Value)))
 	case types.Print:
 		w.do(w.machine.tx.Method("Print", w.expr(s.Value)))
+	case types.Evaluate:
+		w.drop(w.expr(s.Value))
 	case types.Weigh:
 		tx := w.machine.tx
 		letter := w.cheap("letter", w.expr(s.Value))

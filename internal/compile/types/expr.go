@@ -34,6 +34,10 @@ func (c *checker) infer(e *ir.Expr, sc *scope) *Expr {
 	if c.depth > maxNesting || len(c.errs) > 0 && c.depth > maxNesting/10 {
 		return c.fail("")
 	}
+	if name := e.TestsDone(); name != "" {
+		i := slices.IndexFunc(c.role.Processes, func(p *Process) bool { return p.Name == name })
+		return c.node(Expr{Op: OpDone, Type: BoolType, Process: c.role.Processes[i]})
+	}
 	switch e.Op {
 	case ir.OpBool:
 		return c.boolean(e.Int != 0)

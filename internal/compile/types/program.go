@@ -102,6 +102,7 @@ const (
 	OpField                         // Args[0].Str, of a record
 	OpItem                          // Args[0].Items[Int], of a tuple
 	OpSelf                          // the id of Process
+	OpDone                          // whether Process, of the same node, is done
 	OpIs                            // whether the boxed Args[0] is of the Kind in Int; Symbol stands for a model value
 	OpHasField                      // whether the record Args[0], of several shapes, has the field Str
 	OpComparable                    // whether TLC compares the boxed Args
@@ -168,21 +169,22 @@ type StmtKind uint8
 
 // The kinds of statement, and the fields that each uses.
 const (
-	Await   StmtKind = iota // Value
-	Assert                  // Value
-	Print                   // Value, a string
-	If                      // Value; Branches has then and else
-	Either                  // Site, Branches
-	Let                     // Local
-	Declare                 // Local, which a later Yield sets
-	Yield                   // Local, Value
-	Choose                  // Site, Local; Value is the set
-	Goto                    // Label
-	Assign                  // Var, Edit; Source if it is a copy
-	Read                    // Site, Resource, View, Index, Local
-	Write                   // Site, Resource, View, Index, Value
-	For                     // Local, which counts from Index to Value; Branches has the body
-	Weigh                   // Value, a letter as its link will encode it. The step fails if no link can carry that.
+	Await    StmtKind = iota // Value
+	Assert                   // Value
+	Print                    // Value, a string
+	If                       // Value; Branches has then and else
+	Either                   // Site, Branches
+	Let                      // Local
+	Declare                  // Local, which a later Yield sets
+	Yield                    // Local, Value
+	Choose                   // Site, Local; Value is the set
+	Goto                     // Label
+	Assign                   // Var, Edit; Source if it is a copy
+	Read                     // Site, Resource, View, Index, Local
+	Write                    // Site, Resource, View, Index, Value
+	For                      // Local, which counts from Index to Value; Branches has the body
+	Evaluate                 // Value, only since that may fail
+	Weigh                    // Value, a letter as its link will encode it. The step fails if no link can carry that.
 )
 
 // Stmt is a statement, with the meaning of its namesake in ir.

@@ -124,7 +124,8 @@ func (c *checker) ifStmt(s *ir.If, sc *scope) []*Stmt {
 	then := c.stmts(s.Then, sc)
 	otherwise := c.stmts(s.Else, sc)
 	if len(then)+len(otherwise) == 0 {
-		return nil
+		c.pos = s.Pos
+		return c.evaluate(typed[0].Value)
 	}
 	if typed[0].Value == nil {
 		typed[0].Value = c.exprAs(s.Cond, sc, BoolType)
@@ -133,17 +134,29 @@ func (c *checker) ifStmt(s *ir.If, sc *scope) []*Stmt {
 	return typed
 }
 
-// forStmt types a loop, unless its body is only about ghosts.
+// evaluate keeps a condition on which nothing depends, if it can fail: the design's step fails then. It may be nil.
+func (c *checker) evaluate(cond *Expr) []*Stmt {
+	if cond == nil || Total(cond, noneKnown) {
+		return nil
+	}
+	return c.one(Stmt{Kind: Evaluate, Value: cond})
+}
+
+// forStmt types a loop. If its body is only about ghosts, only its bounds are left.
 func (c *checker) forStmt(s *ir.For, sc *scope) []*Stmt {
 	counter := &Local{Name: s.Name.Name, Type: IntType}
 	typed := c.one(Stmt{Kind: For, Local: counter})
 	body := c.stmts(s.Body, sc.with(s.Name, c.ref(counter)))
-	if len(body) == 0 {
+	if len(body) == 0 && (readsGhost(s.From, sc) || readsGhost(s.To, sc)) {
 		return nil
 	}
 	c.pos = s.Pos
-	typed[0].Index = c.exprAs(s.From, sc, IntType)
-	typed[0].Value = c.exprAs(s.To, sc, IntType)
+	from, to := c.exprAs(s.From, sc, IntType), c.exprAs(s.To, sc, IntType)
+	if len(body) == 0 {
+		return c.evaluate(c.op(ir.OpLe, BoolType, from, to))
+	}
+	typed[0].Index = from
+	typed[0].Value = to
 	typed[0].Branches = []Branch{{Body: body}}
 	return typed
 }
@@ -338,6 +351,7 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	want := value.Type
 	given := value.Type.structured()
 	send := func(message *Type) *Type {
+		c.admitAbsent(r, message)
 		c.grow(&r.Write, message, r.declared, "a message on "+r.Var.Short)
 		r.Read = r.Write
 		return r.Write
@@ -356,8 +370,10 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 		}
 		want = RecordOf(castFields, send(body), to)
 	case layout.Port, layout.EarlyPort:
+		c.admitAbsent(r, given.Field("body"))
 		want = RecordOf(portFields, r.Write, IntType, IntType)
 	case layout.External:
+		c.admitAbsent(r, value.Type)
 		want = r.Write
 	case layout.Fence:
 		want = IntType

@@ -175,3 +175,17 @@ const (
 
 // IsTrace reports whether e is TLCExt's Trace.
 func IsTrace(e *Expr) bool { return e.Op == OpNative && e.Str == "Trace" }
+
+// DoneTest is pc[id] = "Done", for a courier that asks about its own node's instance of p.
+func DoneTest(pc *Var, p *Process, id *Expr) *Expr {
+	label := &Expr{Op: OpApply, Args: []*Expr{{Op: OpVar, Var: pc}, id}}
+	return &Expr{Op: OpEq, Str: p.Name, Args: []*Expr{label, {Op: OpString, Str: "Done"}}}
+}
+
+// TestsDone gives the name of the process if e is a DoneTest, and otherwise "".
+func (e *Expr) TestsDone() string {
+	if e.Op != OpEq {
+		return ""
+	}
+	return e.Str
+}

@@ -208,6 +208,7 @@ func (l *lowerer) lowerDesign() {
 		}
 	}
 	l.stopOnErrors()
+	l.pinInfiniteSets()
 	l.checkNever()
 	if readErr != nil { // mistakes in the design come first: it may have no configuration yet
 		if errors.Is(readErr, fs.ErrNotExist) {

@@ -171,6 +171,8 @@ func (f *finder) readsGhost(e *ir.Expr) bool {
 func (f *finder) expr(e *ir.Expr) {
 	ir.Walk(e, func(e *ir.Expr) bool {
 		switch e.Op {
+		case ir.OpEq:
+			return e.TestsDone() == ""
 		case ir.OpApply:
 			g := e.Args[0]
 			if g.Op == ir.OpBound && f.alias[g.Bound] != nil && f.isSelf(e.Args[1]) {

@@ -1,7 +1,9 @@
 package plain
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"instep/internal/front/ir"
@@ -97,11 +99,51 @@ func (c *courier) deliver(s *script, letter string) {
 	s.when("finished < processes", func(s *script) {
 		target := b.box(letter + ".key")
 		s.with("box", s.expr(target)).with("more", s.expr(letter+".box"))
-		if !b.grows() {
+		switch {
+		case b.grows():
+		case len(c.role) > 1 && c.Design.PC != nil:
+			s.when("~("+b.kind.hasRoom+")", func(s *script) { c.clear(s, letter, target) })
+		default:
 			s.await(b.kind.hasRoom)
 		}
 		s.assign(target, b.kind.join)
 	})
+}
+
+// clear makes room in a full box by dropping the messages of processes that are done, or waits.
+// The others of their node may need the letters that are behind this one.
+func (c *courier) clear(s *script, letter, target string) {
+	b := c.box
+	s.await("finished > 0") // which also wakes the courier when a process ends
+	var unwanted []string
+	for i, p := range c.role {
+		var couriers, ids []value.Value
+		for _, in := range c.instancesOf(p) {
+			couriers = append(couriers, c.courierOf(in.node))
+			ids = append(ids, in.id)
+		}
+		id := table(named(c.process.Self), couriers, ids)
+		done, keys := fmt.Sprint("done", i), fmt.Sprint("keys", i)
+		read := b.keys(func(s slot) bool { return slices.Contains(s.readers, p) })
+		s.with(done, ir.DoneTest(c.Design.PC, p, id)).with(keys, literal(value.Set(read...)))
+		switch {
+		case len(read) == 0:
+		case b.route == byAddress:
+			unwanted = append(unwanted, fmt.Sprintf(`(to \in %s => %s)`, keys, done))
+		case b.depth == 0:
+			unwanted = append(unwanted, done)
+		default:
+			unwanted = append(unwanted, fmt.Sprintf(`(%s.key \in %s => %s)`, letter, keys, done))
+		}
+	}
+	if b.route != byAddress {
+		s.await(strings.Join(unwanted, ` /\ `))
+		s.assign(target, b.kind.empty)
+		return
+	}
+	s.with("kept", b.part(s, "mail", "~("+strings.Join(unwanted, ` /\ `)+")")).let("box", "kept")
+	s.await(b.kind.hasRoom)
+	s.assign(target, "box")
 }
 
 // direct carries letters on a reliable link.

@@ -52,6 +52,9 @@ func (a *analysis) setOf(set closure) *ir.Expr {
 			return operation(ir.OpDomain, literal(a.first(of.Var)))
 		}
 	}
+	if own := set.follow(); own.Op == ir.OpOwn && own.Var.Own != nil && a.isConstant(own.Var) {
+		return own.Var.Own
+	}
 	term := set.term(a.known)
 	for _, v := range ir.Mentions(term) {
 		if a.isConstant(v) {
@@ -66,12 +69,23 @@ func (a *analysis) keepsItsKeys(v *ir.Var) bool {
 	if v == a.v {
 		return a.fixed > 0 && v.Init != nil
 	}
-	return slices.ContainsFunc(a.boxes, func(b *mailbox) bool { return b.v == v && b.fixed > 0 })
+	if b := find(a.boxes, func(b *mailbox) bool { return b.v == v }); b != nil {
+		return b.fixed > 0
+	}
+	if _, isMailbox := a.Mailboxes[v.Name]; isMailbox || !isGlobal(v) || !hasOneStart(v) || a.isUsedByArchetype(v) || slices.Contains(a.asked, v) {
+		return false
+	}
+	a.asked = append(a.asked, v)
+	defer func() { a.asked = a.asked[:len(a.asked)-1] }()
+	return a.usageOf(v, nil, unlimited).fixed > 0
 }
 
-// isConstant reports whether v is a global with one initial value, which no step assigns.
+// hasOneStart reports whether v's initial value is a constant.
+func hasOneStart(v *ir.Var) bool { return !v.InitIn && len(ir.Mentions(v.Init)) == 0 }
+
+// isConstant reports whether v is a global or a process's variable with one initial value, which no step assigns.
 func (d *design) isConstant(v *ir.Var) bool {
-	return isGlobal(v) && !v.InitIn && len(ir.Mentions(v.Init)) == 0 && !slices.ContainsFunc(d.Design.Processes, func(p *ir.Process) bool {
+	return (isGlobal(v) || v.Process != nil) && hasOneStart(v) && !slices.ContainsFunc(d.Design.Processes, func(p *ir.Process) bool {
 		return slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return assigns(s, v) })
 	})
 }

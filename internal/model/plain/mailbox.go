@@ -54,8 +54,9 @@ type mailbox struct {
 
 // slot is a box of a mailbox that goes byKey, and else one reader's share of the only box.
 type slot struct {
-	key   value.Value // a tuple, if a box has other than one key; for a share, the reader's id
-	owner *instance   // nil if no node reads it
+	key     value.Value   // a tuple, if a box has other than one key; for a share, the reader's id
+	owner   *instance     // nil if no node reads it
+	readers []*ir.Process // those of the owner's node
 }
 
 // grows reports whether b is made of sets from which nothing is ever removed.

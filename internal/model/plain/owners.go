@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -14,7 +15,7 @@ func (d *design) findReaders(b *mailbox) {
 	stakes := d.stakes(b.claims)
 	for _, in := range d.instances {
 		if slices.ContainsFunc(stakes, func(s stake) bool { return s.instance.is(in) }) {
-			b.slots = append(b.slots, slot{in.id, &in})
+			b.slots = append(b.slots, slot{in.id, &in, []*ir.Process{in.process}})
 		}
 	}
 }
@@ -34,8 +35,11 @@ func (d *design) findOwners(b *mailbox) {
 		if b.depth == 1 {
 			s.key = path[0]
 		}
-		if i := slices.IndexFunc(stakes, func(o stake) bool { return meet(o.path, b.pathOf(s)) }); i >= 0 {
-			s.owner = &stakes[i].instance
+		for i, o := range stakes {
+			if meet(o.path, b.pathOf(s)) {
+				s.owner = cmp.Or(s.owner, &stakes[i].instance)
+				s.readers = append(s.readers, o.instance.process)
+			}
 		}
 		b.slots = append(b.slots, s)
 	}

@@ -72,6 +72,7 @@ type design struct {
 	roles     [][]*ir.Process // the plain processes that share a node
 	instances []instance      // of those processes, by node
 	boxes     []*mailbox
+	asked     []*ir.Var // the globals of which keepsItsKeys is finding out
 	errs      diag.List
 
 	// What the model adds to its next-state action.
