@@ -8,7 +8,7 @@ import (
 	"instep/runtime/wire"
 )
 
-// Closings beyond this are dropped, since a design need not read them.
+// A design need not read closings, or may take only some. So beyond this many, the oldest are dropped.
 const maxClosings = 1 << 16
 
 // NoConn is the Output.Conn of a reply to a connection that its port never had.
@@ -72,9 +72,11 @@ func (n *Node) Submit(res int, requests []port.Request, closed []int64) {
 		r.prepared.dropBefore(r.served)
 	}
 	for _, conn := range closed {
-		if r.closings.len() < maxClosings {
-			r.closings.push(closing{conn: conn, after: r.served + uint64(r.requests.len())})
+		if r.closings.len() == maxClosings {
+			r.closings.taken++
+			r.closings.pop()
 		}
+		r.closings.push(closing{conn: conn, after: r.served + uint64(r.requests.len())})
 	}
 	if len(closed) > 0 {
 		r.noteGone(closed)
