@@ -69,7 +69,8 @@ func (s *server) takeOver(ctx context.Context) error {
 			"give the cluster this one with \"instep upgrade --stop\", or emit the cluster's own with the instep that installed it", c.Dir)
 	}
 	rolling := written != nil && folder.MayRunBeside(written.Hash)
-	if changed && folder.Chosen(id).Hash == "" { // or else becomeChosen has rehearsed
+	chosen := folder.Chosen(id).Hash != ""
+	if changed && !chosen { // or else becomeChosen has rehearsed
 		try := rehearse
 		if c.Hosts[id].Machine == "" {
 			try = tryConversion // the tool has judged the change, and has then ended any upgrade that was under way
@@ -78,11 +79,12 @@ func (s *server) takeOver(ctx context.Context) error {
 			return fmt.Errorf("this design cannot take over the data, which is unchanged; put the earlier design back on every machine: %w", err)
 		}
 	}
-	// On one machine, the tool has rehearsed all hosts. Embedded hosts come and go as their programs please.
+	// On one machine, the tool has rehearsed all hosts before it installs a design, but not before it chooses one.
+	// Embedded hosts come and go as their programs please.
 	promise := filepath.Join(c.DataDir(id), promiseFile)
 	_, missing := os.Stat(promise)
 	promised := !errors.Is(missing, fs.ErrNotExist)
-	agrees := c.Hosts[id].Machine != "" && !c.Hosts[id].Embedded && !rolling && (changed || promised)
+	agrees := (c.Hosts[id].Machine != "" || chosen) && !c.Hosts[id].Embedded && !rolling && (changed || promised)
 	if agrees {
 		if err := deploy.WriteFile(promise, nil, 0o600); err != nil {
 			return err
@@ -138,7 +140,7 @@ func (s *server) awaitOthers(ctx context.Context) error {
 		others = slices.Sorted(maps.Keys(unfit))
 		var machines []string
 		for _, id := range others {
-			machines = append(machines, c.Hosts[id].Machine)
+			machines = append(machines, cmp.Or(c.Hosts[id].Machine, fmt.Sprint("host ", id)))
 		}
 		names := strings.Join(slices.Compact(machines), ", ")
 		s.health.enter(admin.Waiting, "the design changes once it has been started on "+names)

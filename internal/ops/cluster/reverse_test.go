@@ -190,3 +190,23 @@ func TestUpJustAfterAMoveStartsTheHostsAgain(t *testing.T) {
 	}
 	p.pay(0, "<<1, {0, 1}, FALSE, 1>>")
 }
+
+func TestAReversalByAFullStopOnOneMachineChangesAllHostsOrNone(t *testing.T) {
+	t.Parallel()
+	o := Options{Dir: t.TempDir(), Build: build.Options{Project: purseDesign(t, ""), Unchecked: true}, Plan: deploy.Plan{Groups: 2, Port: porttest.Reserve(t)}}
+	f := must(Up(t.Context(), o))
+	t.Cleanup(func() { _ = f.Remove(context.Background()) })
+	first, second := purse{f, t, 0}, purse{f, t, 1}
+	conversions := func() int { return strings.Count(string(must(os.ReadFile(f.LogFile(0)))), "converting the data") }
+	first.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	first.change(purseDesign(t, inCents), true, "")
+	second.pay(99, "<<99, {0, 99}, FALSE, 1>>")
+	first.change(nil, true, "would lose data")
+	first.pay(0, "<<100, {0, 1}, FALSE, 1>>")
+	if n := conversions(); n != 1 {
+		t.Errorf("the host that could go back has converted its data %d times", n)
+	}
+	second.pay(1, "<<100, {0, 1}, FALSE, 2>>")
+	first.change(nil, true, "")
+	first.pay(0, "<<1, {0, 1}, FALSE, 1>>")
+}

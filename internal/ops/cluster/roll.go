@@ -65,9 +65,11 @@ func (r *roller) run(ctx context.Context) error {
 		if err := r.checkRestart(ctx, toChange); err != nil {
 			return err
 		}
-		if r.versions().MayRunBeside(r.source.hash()) {
-			r.ahead = slices.DeleteFunc(r.allHosts(), func(host int) bool { return slices.Contains(toChange, host) })
-		}
+	}
+	// In a full stop no host runs the target until all have found their data fit, and then none refuses.
+	// So if there is a refusal to undo, these were changed by a rolling upgrade.
+	if r.Stop && (s.isStopped() || r.versions().MayRunBeside(r.source.hash())) {
+		r.ahead = slices.DeleteFunc(r.allHosts(), func(host int) bool { return !r.hasTarget(s, host) || s.waiting[host] != nil })
 	}
 	if err := r.renewTool(ctx, r.Tool); err != nil {
 		return err

@@ -81,22 +81,25 @@ func (f duo) stopFor(ctx context.Context, version string, do func()) error {
 	return err
 }
 
-// spoil keeps the second machine from restarting, until mend is called.
-func (f duo) spoil() (mend func()) {
-	name := filepath.Join(f.machines[1].Dir, deploy.FileName)
+// spoil keeps a machine from restarting, until mend is called.
+func (f duo) spoil(m int) (mend func()) {
+	name := filepath.Join(f.machines[m].Dir, deploy.FileName)
 	good := must(os.ReadFile(name))
 	noError(f.t, deploy.WriteFile(name, append([]byte("slip = 1\n"), good...), 0o600))
 	return func() { noError(f.t, deploy.WriteFile(name, good, 0o600)) }
 }
 
 // missSecond leaves a full stop in which the first host waits for the second.
-func (f duo) missSecond() {
+func (f duo) missSecond() { f.miss(1, "waiting", RoleRunning) }
+
+// miss leaves a full stop that has not reached a machine, once the nodes have these roles.
+func (f duo) miss(m int, roles ...string) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	defer cancel()
 	var mend func()
 	ended := make(chan error)
-	go func() { ended <- f.stopFor(ctx, "v2", func() { mend = f.spoil() }) }()
-	f.awaitRoles("waiting", RoleRunning)
+	go func() { ended <- f.stopFor(ctx, "v2", func() { mend = f.spoil(m) }) }()
+	f.awaitRoles(roles...)
 	cancel()
 	if _, unfinished := errors.AsType[*Unfinished](<-ended); !unfinished {
 		f.t.Fatal("the upgrade was not left unfinished")
@@ -106,7 +109,7 @@ func (f duo) missSecond() {
 
 func TestAFullStopIsRefusedIfAHostCouldNotRestart(t *testing.T) {
 	f := newDuo(t, "on", "off")
-	defer f.spoil()()
+	defer f.spoil(1)()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	if err := f.stopFor(ctx, "v2", cancel); err == nil || !strings.Contains(err.Error(), "nothing was restarted") {
@@ -152,6 +155,14 @@ func TestAFullStopThatAHostRefusesIsUndone(t *testing.T) {
 }
 
 func TestARefusedFullStopLeavesAMixedClusterAsItWas(t *testing.T) {
+	refuseOnMixedCluster(t, func(duo) {})
+}
+
+func TestAResumedFullStopThatIsRefusedLeavesAMixedClusterAsItWas(t *testing.T) {
+	refuseOnMixedCluster(t, func(f duo) { f.miss(0, RoleRunning, "waiting", RoleRunning, "waiting") })
+}
+
+func refuseOnMixedCluster(t *testing.T, first func(duo)) {
 	f := newDuo(t, "legacy", "on", "on", "on")
 	o := UpgradeOptions{Options: switchOptions(f.Dir, "v2")}
 	if _, err := Upgrade(t.Context(), o); err == nil || !strings.Contains(err.Error(), "legacy") {
@@ -162,6 +173,7 @@ func TestARefusedFullStopLeavesAMixedClusterAsItWas(t *testing.T) {
 		before = f.Status(t.Context())
 		return before.isMixed() && before.isUp()
 	})
+	first(f)
 	if err := f.stopFor(t.Context(), "v2", nil); err == nil || !strings.Contains(err.Error(), "legacy") {
 		t.Errorf("the full stop gave %v", err)
 	}
