@@ -27,5 +27,5 @@ git archive 262fd4c go.mod go.sum embed.go cmd gateway internal runtime designs 
   ':!*_test.go' ':!*/testdata/*' ':!internal/selftest' | gzip -9n
 ```
 
-`TestBalancing` needs idle cores, since leaders leave only a host that uses 70% of one. At a load average of 130 on 32 cores none moved, and it failed.
-With that share lowered to 15% for a trial, under the same load, 15 moved and it passed.
+`TestBalancing` needs idle cores, since leaders leave only a host that uses 70% of one. At load averages of 130 and of 60 on 32 cores none moved, and it failed.
+With that share lowered to 15% for a trial, at the higher load, 15 moved and it passed.
