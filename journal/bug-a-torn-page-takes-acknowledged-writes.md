@@ -40,7 +40,7 @@ A start takes about four more flushes.
 | The checker's progress | It is replaced by a rename. |
 | An open part of a copy | It was never flushed, and is cut back to what is whole. An ended part's segments are not written again. |
 | A part's `status` | Its checksum fails, and the part is measured by its blocks. |
-| The receipt | It names no block, so that an old data folder at the same start goes unnoticed. |
+| The receipt | It named no block then. It now has three pages, of which one is always at rest (`TestAGarbledPageLeavesTheReceipt`). |
 
 **Tests.** `TestAGarbledWriteTakesNothingThatWasAcknowledged` in `host` cuts the power at each change of a disk that garbles, also in recoveries. It fails without the shadow's write, without its flush,
 with one shadow in place of two, without recovery's shadow, and with the old truncation. `TestGarbledWrites` in the audit does the tester's steps to five real processes, and lost a write before the fix.

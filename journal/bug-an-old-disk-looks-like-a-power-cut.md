@@ -1,12 +1,28 @@
-# An old disk that no copy goes beyond passes as a lost tail
+# An old disk that no copy went beyond passed as a lost tail
 
-**Found by** an independent tester (a model), with [the long loss](bug-long-loss-passes-as-lost-tail.md). **It is open.**
+**Found by** an independent tester (a model), with [the long loss](bug-long-loss-passes-as-lost-tail.md). It is fixed for an old data folder, and **open for an old copy of a machine's whole cluster folder.**
 
-**How it shows.** A host reboots on an old disk, no other node has read from what is gone, and `verify` passes with a lost tail. That needs one of these: the cluster keeps no copies,
-the host was cut off from its keeper, the old disk was cleanly stopped while the copy was not live, or the whole group goes back together with its copies.
+**How it showed.** A host rebooted on an old disk, no other node had read from what was gone, and `verify` passed with a lost tail. If all hosts went back to one clean stop, it passed with none.
 
-**Cause.** The files are those that a power cut or a stop at that moment would have left, followed by a long time down.
+**Cause.** The data folder is what a power cut or a stop at that moment would have left, and `verify` had no other evidence. Only hosts whose design cannot know an old disk kept a receipt.
 
-**What was tried.** A loss of over 2 s under a copy that was not live is now a gap. Doing the same for the cases above was rejected: every power cut of a whole machine, and every reboot of a cluster without copies, would be a gap for good.
+**Fix.** Every host keeps a receipt, outside its data folder. It now has the flushed block's clock too, is flushed every 5 s, and has three pages, so that a power cut cannot garble all.
+A log that is behind its receipt has lost flushed events, which no power cut does. That is a gap, whether or not the host has started again, unless a live copy goes beyond the log and to within a second of the receipt.
 
-**Test.** `TestAnOldDiskThatNoCopyGoesBeyondIsNoPass` in `trace/verify`, which is expected to fail.
+Two more proofs were known to recovery, and did not reach the verdict:
+
+- Blank sectors that a later block calls flushed passed as a power cut, in a folder that had not been recovered. They now fail, as other damage does.
+- After a recovery, a log that ended before such a block or a checkpoint could pass as a lost tail. Its boot is now marked as refuted.
+
+**What cannot be fixed.** Take run A, in which a machine loses power at time t and returns at u. In run B it goes on serving its own clients after t, unheard by any other node or keeper, and returns at u with all its files as they were at t.
+Every file on every machine is then the same in both. A must pass, by the promise that a power cut leaves a lost tail, so B passes too. Both verdicts say that the node's replies from t to u are unknown.
+The same holds if all machines go back together, and for what was flushed in the last 5 s before a real power cut, if the data folder then goes back by no more than that.
+Calling every such loss a gap was rejected: each power cut of a whole group would be a gap for good.
+
+**Cost.** One write to the page cache for each flush, a flush every 5 s on a host that writes, and two at each start.
+
+**Tests.** `TestAllDisksGoBack` in the audit passed twice, wrongly, before the fix. In `trace/verify`: `TestAnOldDiskThatItsReceiptGoesBeyondIsNoPass`, `TestACopyThatWasLiveExcusesNoLaterFlush` and
+`TestBlankSectorsThatALaterBlockCallsFlushedAreNoPowerCut`. `TestAnOldDiskThatNoCopyGoesBeyondIsNoPass` shows what is open, and is expected to fail.
+
+**A test that had been eased.** `TestAKillInALongWriteOfZerosIsNoLoss` first expected `gaps` once the witness was gone, and was changed to a pass with a lost tail. The change was right: those files are a power cut's,
+and the checker gave that verdict before the test was written. It now also requires that just this node is named, that the loss fails without a listed fault, and that a receipt beyond it makes it a gap.

@@ -3,7 +3,6 @@ package serve
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -42,30 +41,16 @@ func (s *server) openDisk() error {
 	s.config.Disk = disk
 	s.closers = append(s.closers, func() { _ = disk.Close() })
 	s.config.Needs = s.needs()
-	if err := s.openReceipt(); err != nil {
+	receipt, err := wal.OpenReceipt(m.Receipt(id))
+	if err != nil {
 		return err
 	}
+	s.config.Receipt = receipt
+	s.closers = append(s.closers, func() { _ = receipt.Close() }) // the log has flushed it
 	if hasConsent := os.Remove(m.Consent(id)) == nil; hasConsent {
 		s.config.Needs = wal.Need{}
 	}
 	return nil
-}
-
-// openReceipt gives a receipt to a host that needs the latest disk. Any other removes one that an earlier design kept.
-func (s *server) openReceipt() error {
-	path := s.machine.Receipt(s.config.Host)
-	if !s.config.Needs.Latest {
-		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
-	}
-	receipt, err := wal.OpenReceipt(path)
-	if err == nil {
-		s.config.Receipt = receipt
-		s.closers = append(s.closers, func() { _ = receipt.Close() }) // the log has flushed it
-	}
-	return err
 }
 
 // explainLoss adds the ways out to an error for unmet needs.

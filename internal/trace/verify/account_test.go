@@ -73,7 +73,13 @@ func TestAnInvariantThatALostDiskBreaksIsLaidOnItsNode(t *testing.T) {
 	}
 }
 
-// No log differs from that of a power cut at the moment at which the old disk was copied.
+func TestAnOldDiskThatItsReceiptGoesBeyondIsNoPass(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "rollback-alone-receipt-rebooted")
+	r.expect(defaults, verify.Gaps, "less log than it is known to have written")
+}
+
+// The receipt has gone back too. No file differs from that of a power cut at the moment at which the old disk was copied.
 func TestAnOldDiskThatNoCopyGoesBeyondIsNoPass(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "rollback-alone-rebooted")

@@ -177,6 +177,9 @@ func (c *cursor) await(next *part) {
 	if w := c.witness(); w != nil && w.Place == e.last.Place {
 		e = ending{last: e.last, clock: e.last.Clock, wasLive: true}
 	}
+	if receipt := c.idleReceipt(); receipt != nil {
+		e.flushed = receipt.Clock
+	}
 	reason := missingLog
 	if c.Dir == nil || next.isUnreached {
 		reason = noAnswer
@@ -303,4 +306,16 @@ func (c *cursor) witness() *record.Witness {
 		return nil
 	}
 	return record.ReadWitness(c.Witness())
+}
+
+// idleReceipt gives the receipt of a host that has no witness, and so has not run since that was read. Otherwise it gives nil.
+func (c *cursor) idleReceipt() *record.Receipt {
+	if c.Receipt == nil {
+		return nil
+	}
+	receipt := c.Receipt()
+	if c.witness() != nil {
+		return nil
+	}
+	return receipt
 }

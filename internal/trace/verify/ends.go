@@ -16,13 +16,14 @@ import (
 
 // The reasons for which a recording may lack some events.
 const (
-	missingLog   = "its log is missing"
-	noAnswer     = "its host does not answer"
-	noWitness    = "its host did not stop on purpose, and no witness shows that its log is whole"
-	holedEnd     = "its log ends in blank sectors, as a power cut leaves it"
-	emptyDisk    = "it started on an empty disk, so what it recorded before is lost"
-	replacedDisk = "its disk was replaced"
-	wentBack     = "it had been checked up to here, and its log has since lost some of that"
+	missingLog    = "its log is missing"
+	noAnswer      = "its host does not answer"
+	noWitness     = "its host did not stop on purpose, and no witness shows that its log is whole"
+	holedEnd      = "its log ends in blank sectors, as a power cut leaves it"
+	emptyDisk     = "it started on an empty disk, so what it recorded before is lost"
+	replacedDisk  = "its disk was replaced"
+	behindReceipt = "its log lacks blocks that its receipt shows to have been flushed"
+	wentBack      = "it had been checked up to here, and its log has since lost some of that"
 )
 
 // instant is the most, in microseconds, by which a live stream is taken to be behind its host.
@@ -37,6 +38,8 @@ type ending struct {
 	unread  int64 // how many bytes the copy has lost of what its keeper stored
 	// heard is a clock that the host had reached on a branch, by what it told a keeper that did not get that far.
 	heard, heardBranch uint64
+	// flushed is the clock of a lost block that the host's receipt named, or 0.
+	flushed uint64
 }
 
 // loss describes the events that may follow, for no node in particular.
@@ -53,6 +56,10 @@ func (e ending) loss(reason string, flushedToo bool) *Gap {
 		g.Reason += ", and its copy was behind"
 		g.Unbounded = true
 		g.Milliseconds = g.millisecondsTo(e.heard)
+	case e.flushed > max(e.clock, e.last.Clock)+instant:
+		g.Reason += ", and no copy has its last flush"
+		g.Unbounded = true
+		g.Milliseconds = g.millisecondsTo(e.flushed)
 	case isCurrent && e.wasLive:
 		g.Clock = e.clock
 	case flushedToo:
@@ -71,8 +78,19 @@ func (p *part) goesBack(at record.Place) bool {
 // next is the header with which it goes on there, or nil.
 func (p *part) lossAfter(at record.Place, clock uint64, next *record.Segment, reason string) *Gap {
 	e := p.before
-	isRefuted := next != nil && next.Boot.Refuted
-	if next != nil && next.BranchID() == e.heardBranch || p.hasBranch(e.heardBranch, at.Position) {
+	if next == nil {
+		return p.lossWith(e, at, clock, reason, false)
+	}
+	if next.BranchID() == e.heardBranch {
+		e.heard = 0 // that is still to come
+	}
+	e.flushed = next.Boot.Flushed
+	return p.lossWith(e, at, clock, reason, next.Boot.Refuted)
+}
+
+// lossWith is lossAfter, given what is known of the end. isRefuted says that the log is proved to have had more.
+func (p *part) lossWith(e ending, at record.Place, clock uint64, reason string, isRefuted bool) *Gap {
+	if p.hasBranch(e.heardBranch, at.Position) {
 		e.heard = 0 // that is still to come
 	}
 	if at.Position > 0 && !p.goesBack(at) {
@@ -324,6 +342,13 @@ func (c *cursor) judgeEnd(w *record.Witness) error {
 	}
 	isWitnessed := w != nil && w.Log == r.Segment.Log
 	isBeyond := func(file record.CheckpointFile) bool { return file.Position > r.Place.Position }
+	wasWhole := false
+	if !isWitnessed && (end == record.Holed || r.Segment.Reused) {
+		if wasWhole, err = r.WasWhole(c.part.folder, nil); err != nil {
+			return err
+		}
+	}
+	receipt := c.idleReceipt()
 	c.loss = nil
 	switch {
 	case end == record.Damaged:
@@ -339,6 +364,12 @@ func (c *cursor) judgeEnd(w *record.Witness) error {
 		c.failure = "its log has been rewritten: its last checksum is not the one in its witness"
 	case slices.ContainsFunc(c.part.folder.Checkpoints, isBeyond):
 		c.failure = "its log ends at " + where(r) + ", before one of its checkpoints"
+	case wasWhole:
+		c.failure = "its log is damaged at " + where(r) + ", which a later block shows to have been flushed"
+	case receipt != nil && receipt.IsBeyond(r):
+		e := c.part.before
+		e.flushed = receipt.Clock
+		c.loss = c.part.lossWith(e, r.Place, r.Clock, behindReceipt, true)
 	case end == record.Holed && (!isWitnessed || w.Place != r.Place): // a kill in a long write may leave zeros, with bytes after them
 		c.loss = c.part.lossAfter(r.Place, r.Clock, nil, holedEnd)
 		c.loss.Damaged = c.loss.Damaged || isWitnessed // no power cut did that

@@ -255,7 +255,7 @@ func (n *node) hostBoot(s *record.Segment) {
 	case isBlank:
 		reason = replacedDisk
 	case n.unwitnessed && b.Refuted:
-		reason = "its host restarted with less log than its witness had"
+		reason = "its host restarted with less log than it is known to have written"
 	case n.unwitnessed:
 		reason = "its host restarted, and no witness showed that its log was whole"
 		if b.End != record.Open && b.End != record.Stopped {

@@ -34,6 +34,8 @@ type Host struct {
 	Dir fs.FS
 	// Witness, if set, reads the host's witness file. It gives nil if there is none.
 	Witness func() []byte
+	// Receipt, if set, reads the host's receipt. It gives nil if there is none.
+	Receipt func() *record.Receipt
 	// Copies, if set, lists the parts that keepers have of the recording. Without a Dir, the oldest must come first.
 	Copies func() ([]Copy, error)
 }
@@ -65,6 +67,7 @@ func OfMachines(c *deploy.Cluster, share int, keepers []string, filesOf func(mac
 			file, _ := mirror.WitnessOf(files, id) // without one, the log's end counts as lost
 			return file
 		}
+		h.Receipt = func() *record.Receipt { return mirror.ReceiptOf(files, id) }
 		if len(keepers) == 0 {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 	"instep/internal/trace/verify"
 )
@@ -23,5 +24,45 @@ func TestAKillInALongWriteOfZerosIsNoLoss(t *testing.T) {
 	})
 	r.expect(verify.Options{Losses: []int{}}, verify.Pass)
 	check(os.Remove(r.witness(1)))
-	r.expect(defaults, verify.Pass, "lost tail at node 1")
+	// These are now the files of a power cut in that write. That is a loss, which is reported and needs a fault.
+	if got := r.expect(defaults, verify.Pass, "blank sectors"); len(got.LostTails) != 1 || got.LostTails[0].Node != 1 {
+		t.Error(got)
+	}
+	r.expect(verify.Options{Losses: []int{}}, verify.Fail, "no listed fault")
+	r.giveReceipt(1, record.Receipt{Log: in.Segment.Log, Place: record.Place{Position: in.Place.Position + 1<<16}, Clock: in.Clock + 1})
+	r.expect(defaults, verify.Gaps, "its receipt")
+}
+
+func (r *recorded) giveReceipt(host int, receipt record.Receipt) {
+	page := make([]byte, 4096)
+	receipt.Store(page)
+	check(os.MkdirAll(filepath.Dir(r.Receipt(host)), 0o700))
+	check(os.WriteFile(r.Receipt(host), page, 0o600))
+}
+
+func TestBlankSectorsThatALaterBlockCallsFlushedAreNoPowerCut(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "killed")
+	files, offsets := r.blocks(1)
+	i := len(files) - 100
+	change(files[i], func(b []byte) []byte { clear(b[offsets[i]/512*512:][:512]); return b })
+	check(os.Remove(r.witness(1)))
+	r.expect(defaults, verify.Fail, "shows to have been flushed")
+}
+
+// A copy vouches for the instant after its end, and not for what its host flushed much later.
+func TestACopyThatWasLiveExcusesNoLaterFlush(t *testing.T) {
+	t.Parallel()
+	for microseconds, want := range map[uint64]verify.Verdict{1000: verify.Pass, 5e6: verify.Gaps} {
+		r := simulate(t, "killed")
+		k := keeperOf(r, 1)
+		end := k.add(r, 1, whole, mirror.Unavailable).status.End
+		r.blank(1, 5)
+		check(os.Remove(r.witness(1)))
+		log := must(record.List(os.DirFS(r.DataDir(1)))).Segments[0].Log
+		r.giveReceipt(1, record.Receipt{Log: log, Place: record.Place{Position: end.Position + 100}, Clock: end.Clock + microseconds})
+		if got := r.run(k.beside(r), defaults); got.Result != want || len(got.Gaps)+len(got.LostTails) != 1 {
+			t.Errorf("%d µs later: %v", microseconds, got)
+		}
+	}
 }

@@ -24,6 +24,7 @@ import (
 //
 //	data/3/       host 3's data folder, with its tail
 //	witness/3     its witness
+//	receipt/3     its receipt
 //	copies/       as in the cluster's folder
 
 // FilesPath is where FilesHandler is served. Requests are POSTs, so that the clients' password does not open it.
@@ -38,6 +39,12 @@ func DataOf(files fs.FS, host int) fs.FS { return sub(files, "data/"+strconv.Ito
 // WitnessOf reads a host's witness file in its machine's Files.
 func WitnessOf(files fs.FS, host int) ([]byte, error) {
 	return fs.ReadFile(files, "witness/"+strconv.Itoa(host))
+}
+
+// ReceiptOf reads a host's receipt in its machine's Files. It gives nil if there is none that can be read.
+func ReceiptOf(files fs.FS, host int) *record.Receipt {
+	file, _ := record.ReadFile(files, "receipt/"+strconv.Itoa(host))
+	return record.ReadReceipt(file)
 }
 
 func sub(files fs.FS, folder string) fs.FS {
@@ -65,6 +72,8 @@ func (l localFiles) Open(name string) (fs.File, error) {
 		return record.DirFS(c.DataDir(host), c.Witness(host)).Open(path.Clean(file))
 	case top == "witness" && isHost:
 		return os.Open(c.Witness(host))
+	case top == "receipt" && isHost:
+		return os.Open(c.Receipt(host))
 	}
 	return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 }

@@ -127,8 +127,10 @@ type Boot struct {
 	// Vouched says that the witness showed that no recorded event was lost, as after a kill.
 	// If not, events after this point of the log may have been lost with a power cut or a disk.
 	Vouched bool `json:"vouched"`
-	// Refuted says that the witness or the receipt had a block which the log lacks. No power cut does that.
+	// Refuted says that the witness, the receipt or the folder itself proved a block which the log lacks. No power cut does that.
 	Refuted bool `json:"refuted,omitempty"`
+	// Flushed is the clock of the receipt's block, if the log lacks that.
+	Flushed uint64 `json:"flushed,omitempty"`
 	// Salvaged says that recovery stepped over damage, so the segments before this one are to be deleted.
 	Salvaged bool `json:"salvaged,omitempty"`
 	// Lost lists the slots whose nodes went back to an earlier state, or to none.

@@ -1,6 +1,6 @@
 package record
 
-// This file reads past damage, for recovery. The trace checker never does.
+// This file reads past damage, for recovery. The trace checker only asks whether there is any.
 
 import (
 	"encoding/json"
@@ -89,6 +89,26 @@ func (r *Reader) Skip(folder *Folder) (Hole, *Reader, error) {
 	}
 	hole.To = next.Start.Position
 	return hole, &Reader{Block: Block{Place: next.Start, Flushed: r.Flushed}, dir: r.dir, first: next}, nil
+}
+
+// WasWhole reports whether a later block shows that the one at which Next stopped was once whole: by calling
+// it flushed, or by being that of the witness, which may be nil. No power cut explains such an end.
+func (r *Reader) WasWhole(folder *Folder, w *Witness) (bool, error) {
+	for in := r; ; {
+		_, next, err := in.Skip(folder)
+		if err != nil || next == nil {
+			return false, err
+		}
+		in = next
+		shown := false
+		for !shown && in.Next() {
+			shown = in.Flushed > r.Place.Position || w.Names(in.Segment, in.Place)
+		}
+		in.Close()
+		if shown || in.Err() != nil {
+			return shown, in.Err()
+		}
+	}
 }
 
 // nextSegment is the first later segment of the folder that can be of this log, or nil.

@@ -26,6 +26,9 @@ func (w *Witness) IsArmed(slot int) bool {
 	return slot/8 < len(w.Armed) && w.Armed[slot/8]>>(slot%8)&1 != 0
 }
 
+// Names reports whether the witness, which may be nil, is of a place in a segment.
+func (w *Witness) Names(s *Segment, p Place) bool { return w != nil && w.Place == p && w.Log == s.Log }
+
 // Store writes one half, 0 or 1, of the file.
 func (w *Witness) Store(file []byte, half int) {
 	b := file[half*len(file)/2:][:len(file)/2]

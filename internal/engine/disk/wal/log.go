@@ -101,7 +101,8 @@ type Log struct {
 
 	flush             task
 	flushing, flushed int64
-	flushingSum       uint64 // of the block that ends at flushing
+	owed              record.Receipt // once the running flush has ended
+	receipting        task
 
 	witness record.Witness
 	memory  []byte
@@ -286,7 +287,8 @@ func (l *Log) flushJob(shadow shadowWrite) func() error {
 	file := l.file
 	l.full = nil
 	l.closing = full
-	l.flushing, l.flushingSum = l.place.Position, l.place.Sum
+	l.flushing = l.place.Position
+	l.owed = l.receipt()
 	blocks := l.swapBuffers()
 	return func() error {
 		time.Sleep(l.FlushDelay)
@@ -346,7 +348,7 @@ func (l *Log) flushEnded(well bool) {
 		l.flushed = l.flushing
 		l.stats.Flushes++
 		l.other.empty()
-		_ = l.check(l.Receipt.write(l.header.Log, record.Place{Position: l.flushed, Sum: l.flushingSum})) // l.err has it
+		_ = l.check(l.Receipt.write(l.owed)) // l.err has it
 	} else if l.flush.err != nil && !errors.As(l.flush.err, new(unwritten)) {
 		// The kernel may now show bytes that the disk lacks, so nothing can vouch for it.
 		clear(l.memory)
@@ -361,6 +363,7 @@ func (l *Log) Poll() (flushed bool, err error) {
 		flushed = l.finished(&l.flush)
 		l.flushEnded(flushed)
 	}
+	l.finished(&l.receipting)
 	l.pollSpare()
 	l.pollCheckpoints()
 	l.pollScrub()

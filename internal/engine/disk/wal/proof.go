@@ -8,7 +8,7 @@ import "instep/internal/engine/disk/record"
 
 // proof is what a recovery knows of the log as it once was. It lasts from one attempt to the next.
 type proof struct {
-	receipted *record.Witness // nil without a receipt
+	receipted *record.Receipt // nil without a receipt
 	written   int64           // the log once reached this position, by a checkpoint or a later block
 	forked    bool            // it lacks the place of a whole checkpoint
 	diverged  bool            // it has another block in the receipt's place
@@ -37,7 +37,7 @@ func (r *recovery) isShort() bool { return r.forked || r.reader.Place.Position <
 // isBehindReceipt reports whether the receipt is for another log, or for a block that this one lacks.
 func (r *recovery) isBehindReceipt() bool {
 	w := r.receipted
-	return w != nil && (r.diverged || w.Log != r.reader.Segment.Log || r.reader.Place.Position < w.Place.Position)
+	return w != nil && (r.diverged || w.IsBeyond(r.reader))
 }
 
 // compareReceipt looks whether a block lies where the receipt's did, and is another.
@@ -54,22 +54,9 @@ func (r *recovery) wasWhole(in *record.Reader) (bool, error) {
 	if r.lastCheckpoint() > stopped {
 		return true, nil
 	}
-	for {
-		_, next, err := in.Skip(r.folder)
-		if err != nil || next == nil {
-			return false, err
-		}
-		in = next
-		shown := false
-		for !shown && in.Next() {
-			shown = in.Flushed > stopped || r.witnessed(in.Segment, in.Place)
-		}
-		in.Close()
-		if shown {
-			r.written = max(r.written, stopped+1)
-		}
-		if shown || in.Err() != nil {
-			return shown, in.Err()
-		}
+	shown, err := in.WasWhole(r.folder, r.seen)
+	if shown {
+		r.written = max(r.written, stopped+1)
 	}
+	return shown, err
 }

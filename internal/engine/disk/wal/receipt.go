@@ -3,21 +3,22 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
 	"instep/internal/engine/disk/record"
 )
 
-// Receipt is a file outside the data folder that names the last block that was flushed, in the format of a witness.
-// It outlives the machine's boot, and so shows an old copy of the data folder for what it is.
+// Receipt is the file of a record.Receipt, which shows an old copy of the data folder for what it is.
 //
-// It is written after each flush, before anything leaves that waited for that. It is itself flushed only when
-// the log is opened and closed, so after a power cut it may be behind, and never ahead. A nil Receipt keeps nothing.
+// It is written after each flush, before anything leaves that waited for that. It is itself flushed only once a
+// measurePeriod, so after a power cut it may be that far behind, and never ahead. A nil Receipt keeps nothing.
 type Receipt struct {
-	file    *os.File
-	content []byte
+	file *os.File
+	page []byte
+	// Writes go to one page, and move on when a flush of the file begins. So one of the three is always at rest.
+	current int
+	isDirty bool
 }
 
 // OpenReceipt opens a receipt, which it makes if there is none.
@@ -29,33 +30,49 @@ func OpenReceipt(path string) (*Receipt, error) {
 	if err := syncPath(filepath.Dir(path)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &Receipt{file: f, content: make([]byte, record.WitnessSize(0))}, nil
+	return &Receipt{file: f, page: make([]byte, pageSize)}, nil
 }
 
 // Close closes the file.
 func (r *Receipt) Close() error { return r.file.Close() }
 
 // read gives nil if the receipt names no block.
-func (r *Receipt) read() (*record.Witness, error) {
+func (r *Receipt) read() (*record.Receipt, error) {
 	if r == nil {
 		return nil, nil
 	}
-	if _, err := r.file.ReadAt(r.content, 0); err == io.EOF {
-		return nil, nil
-	} else if err != nil {
+	content, err := record.ReadFile(os.DirFS(filepath.Dir(r.file.Name())), filepath.Base(r.file.Name()))
+	if err != nil {
 		return nil, fmt.Errorf("the log's receipt: %w", err)
 	}
-	return record.ReadWitness(r.content), nil
+	return record.ReadReceipt(content), nil
 }
 
-func (r *Receipt) write(log uint64, flushed record.Place) error {
+// reset puts a receipt on every page, durably, since the log may have gone back. It never writes all at once.
+func (r *Receipt) reset(flushed record.Receipt) error {
 	if r == nil {
 		return nil
 	}
-	w := record.Witness{Log: log, Place: flushed}
-	w.Store(r.content, 0)
-	w.Store(r.content, 1)
-	_, err := r.file.WriteAt(r.content, 0)
+	for r.current = range record.ReceiptPages {
+		if err := r.write(flushed); err != nil {
+			return err
+		}
+		if r.current > 0 {
+			if err := r.sync(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Receipt) write(flushed record.Receipt) error {
+	if r == nil {
+		return nil
+	}
+	flushed.Store(r.page)
+	r.isDirty = true
+	_, err := r.file.WriteAt(r.page, int64(r.current)*pageSize)
 	return err
 }
 
@@ -64,4 +81,20 @@ func (r *Receipt) sync() error {
 		return nil
 	}
 	return r.file.Sync()
+}
+
+// receipt names the end of the log.
+func (l *Log) receipt() record.Receipt {
+	return record.Receipt{Log: l.header.Log, Place: l.place, Clock: l.clock}
+}
+
+// flushReceipt starts to flush the receipt, if that has changed.
+func (l *Log) flushReceipt() {
+	r := l.Receipt
+	if r == nil || !r.isDirty || l.receipting.running {
+		return
+	}
+	r.isDirty = false
+	r.current = (r.current + 1) % record.ReceiptPages
+	l.start(&l.receipting, r.sync)
 }

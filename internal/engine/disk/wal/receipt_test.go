@@ -1,6 +1,7 @@
 package wal_test
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -63,6 +64,23 @@ func TestTheReceiptShowsAnOldDiskAfterAReboot(t *testing.T) {
 	expect("accepting the loss", rebooted(t, "old", wal.Need{}, short), nil)
 	expect("the accepted copy", rebooted(t, "old", latest, short), nil)
 	expect("the longer history that was given up", rebooted(t, "data", latest), wal.ErrLostData)
+}
+
+func TestAGarbledPageLeavesTheReceipt(t *testing.T) {
+	for page := range record.ReceiptPages {
+		t.Chdir(t.TempDir())
+		err := errors.Join(rebooted(t, "data", wal.Need{}, []byte("first")), os.CopyFS("old", os.DirFS("data")))
+		err = errors.Join(err, rebooted(t, "data", wal.Need{}, []byte("a")), rebooted(t, "data", wal.Need{}, []byte("b")))
+		file, readErr := os.ReadFile("receipt")
+		if err := errors.Join(err, readErr); err != nil {
+			t.Fatal(err)
+		}
+		copy(file[page*4096:], bytes.Repeat([]byte{0x55}, 4096))
+		err = errors.Join(os.WriteFile("receipt", file, 0o600), rebooted(t, "old", wal.Need{Latest: true}))
+		if !errors.Is(err, wal.ErrLostData) {
+			t.Errorf("without page %d, an old copy gave %v", page, err)
+		}
+	}
 }
 
 func TestNoBlockIsWrittenThatCannotBeRead(t *testing.T) {

@@ -158,11 +158,7 @@ func (r *recovery) pass(s *record.Segment, p record.Place) {
 			r.rebuilt[slot].reached = true
 		}
 	}
-	r.vouched = r.vouched || r.witnessed(s, p)
-}
-
-func (r *recovery) witnessed(s *record.Segment, p record.Place) bool {
-	return r.seen != nil && r.seen.Place == p && r.seen.Log == s.Log
+	r.vouched = r.vouched || r.seen.Names(s, p)
 }
 
 // lastCheckpoint is the position of the latest checkpoint. The log was on disk up to there before that got its name.

@@ -11,7 +11,10 @@ import (
 // resume cuts the log at its end, makes what was read durable, and begins the next segment.
 func (r *recovery) resume() error {
 	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0}
-	boot.Refuted = r.seen != nil && !r.vouched || r.reader != nil && r.isBehindReceipt()
+	boot.Refuted = r.seen != nil && !r.vouched || r.reader != nil && (r.isShort() || r.isBehindReceipt())
+	if r.receipted != nil && (r.reader == nil || r.isBehindReceipt()) {
+		boot.Flushed = r.receipted.Clock
+	}
 	if r.vouched && !r.endsCleanly() {
 		boot.End = record.Open // what follows the witness's block was never promised
 	}
@@ -192,7 +195,7 @@ func (r *recovery) firstSegment() (File, error) {
 	if err := r.Disk.SyncDir(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.Receipt.write(r.header.Log, r.place), r.Receipt.sync()); err != nil {
+	if err := r.Receipt.reset(r.receipt()); err != nil {
 		return nil, err
 	}
 	return createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)

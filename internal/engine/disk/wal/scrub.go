@@ -56,6 +56,7 @@ func (l *Log) Tick(now time.Duration) {
 	if now >= l.measureAt {
 		l.measureAt = now + measurePeriod
 		l.ageTail()
+		l.flushReceipt()
 		l.untidy = true
 	}
 	if l.spoilt && l.err == nil {

@@ -157,6 +157,11 @@ func (c *Cluster) Witness(host int) string {
 	return filepath.Join(c.WitnessDir(), fmt.Sprintf("host-%d.%d", host, c.Hosts[host].Generation))
 }
 
+// Receipt is the file that names a host's last flush. It is outside the data folder, so that an old copy of that does not bring its own.
+func (c *Cluster) Receipt(host int) string {
+	return filepath.Join(c.Dir, "run", filepath.Base(c.Witness(host))+".flushed")
+}
+
 // SlotRange is the first and the last hash slot of group g.
 func (c *Cluster) SlotRange(g int) (first, last int) {
 	return (g*Slots + c.Groups - 1) / c.Groups, ((g+1)*Slots+c.Groups-1)/c.Groups - 1

@@ -2,7 +2,6 @@ package machine
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 
 	"instep/internal/engine/disk/wal"
@@ -12,9 +11,4 @@ import (
 func (m Machine) HasRun(host int) bool {
 	entries, _ := os.ReadDir(m.DataDir(host)) // the host's start reports a folder that cannot be read
 	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return wal.Owns(e.Name()) })
-}
-
-// Receipt is the path of a host's wal.Receipt. It is outside the data folder, so that an old copy of that does not bring its own.
-func (m Machine) Receipt(host int) string {
-	return lockFile(m.Dir, filepath.Base(m.Witness(host))+".flushed")
 }

@@ -21,6 +21,7 @@ import (
 	"instep/designs/lab"
 	"instep/designs/zoo"
 	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
@@ -95,6 +96,10 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		if miscompiled[plant.Bug] != nil && armed && cfg.Host == plant.Victim {
 			cfg.Design = miscompiled[plant.Bug]
 			cfg.Design.Schema.Hash = design.Schema.Hash // or the hosts would refuse each other
+		}
+		if strings.Contains(scenario, "receipt") {
+			cfg.Receipt, err = wal.OpenReceipt(fmt.Sprint(os.Args[1], "/receipt", cfg.Host))
+			check(err)
 		}
 		cfg.Frontend = func(deploy.Node, int) (port.Frontend, error) { return &client{net: cfg.Net}, nil }
 	})
@@ -196,7 +201,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		old := second.Disk.Copy()
 		pass()
 		restart(second, func() { second.Kill(); second.Disk.Restore(old) })
-	case "wipe-alone", "rollback-alone", "rollback-alone-rebooted", "rollback-rebooted":
+	case "wipe-alone", "rollback-alone", "rollback-alone-rebooted", "rollback-rebooted", "rollback-alone-receipt-rebooted":
 		// The host serves its clients for a while that no disk will show. If it is alone, no node hears from it.
 		c.Cut(1, 0, strings.Contains(scenario, "alone"))
 		c.Cut(1, 2, strings.Contains(scenario, "alone"))

@@ -1,0 +1,50 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Receipt names the last block that a host has flushed. Its file is outside the data folder, and outlives the
+// machine's boot. That has ReceiptPages pages, so that a power cut leaves one whole. Each begins with:
+//
+//	XXH3 of the rest | log | position | sum | clock
+type Receipt struct {
+	Log   uint64
+	Place Place
+	Clock uint64
+}
+
+// ReceiptPages is how many pages a receipt's file has.
+const ReceiptPages = 3
+
+const receiptSize = 40
+
+// Store writes the receipt at the start of a page.
+func (r Receipt) Store(page []byte) {
+	for i, number := range [...]uint64{r.Log, uint64(r.Place.Position), r.Place.Sum, r.Clock} {
+		binary.LittleEndian.PutUint64(page[8+8*i:], number)
+	}
+	binary.LittleEndian.PutUint64(page, xxh3.Hash(page[8:receiptSize]))
+}
+
+// ReadReceipt gives the latest whole receipt in a file, or nil if it has none.
+func ReadReceipt(file []byte) (latest *Receipt) {
+	for page := range slices.Chunk(file, pageSize) {
+		number := func(i int) uint64 { return binary.LittleEndian.Uint64(page[8*i:]) }
+		if len(page) < receiptSize || number(0) != xxh3.Hash(page[8:receiptSize]) {
+			continue
+		}
+		if latest == nil || int64(number(2)) > latest.Place.Position {
+			latest = &Receipt{number(1), Place{int64(number(2)), number(3)}, number(4)}
+		}
+	}
+	return latest
+}
+
+// IsBeyond reports whether the receipt is for another log than a reader's, or for a block after the reader's place.
+func (r *Receipt) IsBeyond(in *Reader) bool {
+	return r.Log != in.Segment.Log || r.Place.Position > in.Place.Position
+}
