@@ -7,6 +7,7 @@ import (
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
+	"instep/internal/front/syntax"
 )
 
 // confinement is a statement Confine(f, keys). To the end of its block, an assignment to f asserts that it touches
@@ -17,6 +18,9 @@ type confinement struct {
 	variable *variable
 	call     *node
 	earlier  map[*ir.Bound]*ir.Expr // the names that were bound before it
+	// strayed is the third argument, if there is one. It is set in place of the assertion's failure.
+	strayed place
+	tests   map[ir.Stmt]bool // the statements that set it
 }
 
 func (b *stepBuilder) confine(n *node) {
@@ -24,7 +28,62 @@ func (b *stepBuilder) confine(n *node) {
 	if t.variable != nil && (t.ref != nil || len(t.path) > 0) {
 		b.l.errorf(t.pos, "`Confine` takes the name of a variable that is not mapped")
 	}
-	b.confined = append(slices.Clip(b.confined), confinement{t.variable, n, maps.Clone(b.sources)})
+	b.confined = append(slices.Clip(b.confined), confinement{variable: t.variable, call: n, earlier: maps.Clone(b.sources)})
+}
+
+// isGuard reports whether n is Confine(f, keys, strayed).
+func isGuard(n *node) bool {
+	return n.Kind == syntax.StmtMacro && n.Name.Text == "Confine" && len(n.Args) == 3
+}
+
+// guard lowers Confine(f, keys, strayed) and the rest of its block, which ends before the first assignment to another key.
+func (b *stepBuilder) guard(n *node, rest []*node, after string) {
+	t := b.target(n.Args[2].Value, b.scope(n))
+	if t.variable == nil {
+		return
+	}
+	if t.ref != nil || len(t.path) > 0 {
+		b.l.errorf(t.pos, "`Confine` takes the name of a variable that is not mapped")
+		return
+	}
+	if i := slices.IndexFunc(rest, func(n *node) bool { return n.label != nil || n.jumps() }); i >= 0 {
+		b.l.errorf(rest[i].Pos, "this block may end early, so it cannot have a label or a jump").Notef(n.Pos, "`Confine` is here")
+		return
+	}
+	b.assign(t.place, n.Pos, boolean(n.Pos, false))
+	b.confine(n)
+	c := &b.confined[len(b.confined)-1]
+	c.strayed = t.place
+	c.tests = map[ir.Stmt]bool{}
+	body, _ := b.untilStrayed(*c, b.collect(func() { b.list(rest, "") }))
+	b.out = append(b.out, body...)
+	b.jump(n.Pos, after)
+}
+
+// untilStrayed makes whatever can follow one of c's tests depend on its passing, and reports whether body has such a test.
+func (b *stepBuilder) untilStrayed(c confinement, body []ir.Stmt) (guarded []ir.Stmt, hasTest bool) {
+	unless := func(s ir.Stmt, rest []ir.Stmt) ir.Stmt {
+		return &ir.If{At: *s.Origin(), Cond: op(ir.OpNot, s.Position(), b.l.load(c.strayed, s.Position(), b.actor)), Then: rest}
+	}
+	for i, s := range body {
+		hasTest = c.tests[s]
+		for _, list := range ir.Blocks(s) {
+			var has bool
+			*list, has = b.untilStrayed(c, *list)
+			hasTest = hasTest || has
+		}
+		if !hasTest {
+			continue
+		}
+		if loop, isLoop := s.(*ir.For); isLoop {
+			loop.Body = []ir.Stmt{unless(s, loop.Body)}
+		}
+		if rest, _ := b.untilStrayed(c, body[i+1:]); len(rest) > 0 {
+			return append(body[:i+1:i+1], unless(s, rest)), true
+		}
+		break
+	}
+	return body, hasTest
 }
 
 // checkConfined emits the assertions that go before s, which assigns to p.
@@ -46,8 +105,16 @@ func (b *stepBuilder) checkConfined(p place, s *ir.Assign) {
 		for i, set := range named {
 			named[i] = op(ir.OpSubsetEq, s.Pos, set, keys)
 		}
+		fits := junction(ir.OpAnd, s.Pos, named...)
+		if c.tests != nil {
+			set := b.collect(func() { b.assign(c.strayed, s.Pos, boolean(s.Pos, true)) })
+			test := &ir.If{At: s.At, Cond: op(ir.OpNot, s.Pos, fits), Then: set}
+			c.tests[test] = true
+			b.emit(test)
+			continue
+		}
 		failure := str(s.Pos, fmt.Sprintf("this writes a key of %s that is not in %s", p.Short, c.call.Args[1].Value))
-		b.emit(&ir.Assert{At: s.At, Cond: op(ir.OpAssert, s.Pos, junction(ir.OpAnd, s.Pos, named...), failure)})
+		b.emit(&ir.Assert{At: s.At, Cond: op(ir.OpAssert, s.Pos, fits, failure)})
 	}
 }
 
