@@ -11,9 +11,11 @@ const (
 	MemoryTight
 	// MemoryFull asks a node to refuse work that would make it grow.
 	MemoryFull
+	// MemorySpent says that half of the spare memory, which lies beyond MemoryFull, is in use too. No step reads this value.
+	MemorySpent
 )
 
-func (p Pressure) String() string { return [...]string{"ample", "tight", "full"}[p] }
+func (p Pressure) String() string { return [...]string{"ample", "tight", "full", "spent"}[p] }
 
 // SetPressure changes what the node's steps read as their host's pressure, and wakes those that wait for it.
 func (n *Node) SetPressure(p Pressure) {
@@ -31,5 +33,11 @@ func (tx *Tx) Pressure(res int) int64 {
 		return tx.replay.Int()
 	}
 	tx.touch(res)
-	return tx.answerInt(int64(tx.node.pressure))
+	p := tx.node.pressure
+	if p == MemorySpent {
+		p = MemoryFull
+	} else if tx.node.design.Settings[res].Spare {
+		p = min(p, MemoryTight)
+	}
+	return tx.answerInt(int64(p))
 }

@@ -34,7 +34,7 @@ func (s *server) watchMemory() {
 	var warned time.Time
 	s.memory.OnPressure = func(r budget.Reading) {
 		// Queues that fill and drain can change the pressure several times a second.
-		if r.Pressure == node.MemoryFull && time.Since(warned) >= time.Minute {
+		if r.Pressure >= node.MemoryFull && time.Since(warned) >= time.Minute {
 			warned = time.Now()
 			s.config.Log.Warn("memory is full", "used_mib", r.Used>>20, "budget_mib", r.Budget>>20)
 		}
@@ -54,5 +54,5 @@ func (s *server) followMemory() {
 func (p *page) memory(r budget.Reading) {
 	p.gauge("memory_budget_bytes", "The host's memory budget.", float64(r.Budget))
 	p.gauge("memory_used_bytes", "Memory that the host could not give back, as of the last garbage collection.", float64(r.Used))
-	p.gauge("memory_pressure", "0 if memory is ample, 1 if it is tight, 2 if it is full.", float64(r.Pressure))
+	p.gauge("memory_pressure", "0 if memory is ample, 1 if it is tight, 2 if it is full.", float64(min(r.Pressure, node.MemoryFull)))
 }

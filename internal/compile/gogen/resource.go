@@ -124,8 +124,8 @@ func (g *generator) settings(r *types.Resource) goExpr {
 	if r.Resent {
 		fields = append(fields, tree.Keyed("Resent", tree.Bool(true)))
 	}
-	if r.Settings.Spare && (r.Kind != layout.KindDetector || r.Settings.Period != "") {
-		bad("spare is for a detector without a period")
+	if r.Settings.Spare && r.Kind != layout.KindMemory && (r.Kind != layout.KindDetector || r.Settings.Period != "") {
+		bad("spare is for a detector without a period, or a gauge of memory")
 	} else if r.Settings.Spare {
 		fields = append(fields, tree.Keyed("Spare", tree.Bool(true)))
 	}

@@ -28,7 +28,7 @@ func (h *Host) watchDisk() {
 func (h *Host) passPressure() {
 	p := h.memoryPressure
 	if h.diskFull {
-		p = node.MemoryFull
+		p = max(p, node.MemoryFull)
 	}
 	if p == h.pressure {
 		return

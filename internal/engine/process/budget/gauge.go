@@ -15,6 +15,7 @@ import (
 const (
 	tightFrom, tightUntil = 60, 55
 	fullFrom, fullUntil   = 75, 73
+	spentFrom, spentUntil = 87, 85
 )
 
 const (
@@ -94,7 +95,7 @@ func (g *Gauge) follow(ctx context.Context) {
 }
 
 func collectAfter(p node.Pressure) time.Duration {
-	if p == node.MemoryFull {
+	if p >= node.MemoryFull {
 		return collectWhenFull
 	}
 	return collectWhenTight
@@ -116,7 +117,9 @@ func (g *Gauge) measure(budget int64) {
 // pressure is the level at which a percentage of the budget is used, given the level before.
 func pressure(percent int64, before node.Pressure) node.Pressure {
 	switch {
-	case percent >= fullFrom, percent >= fullUntil && before == node.MemoryFull:
+	case percent >= spentFrom, percent >= spentUntil && before == node.MemorySpent:
+		return node.MemorySpent
+	case percent >= fullFrom, percent >= fullUntil && before >= node.MemoryFull:
 		return node.MemoryFull
 	case percent >= tightFrom, percent >= tightUntil && before != node.MemoryAmple:
 		return node.MemoryTight
