@@ -67,7 +67,11 @@ func (r *roller) worth(s *Status, host int) (worth int) {
 
 // canSpare reports whether a group can do without a host for a while. It can if all its other nodes are fit.
 // If some are lost, the rest must still be a majority. A node that a failed step has stopped is always spared.
+// So is every node of a group that such steps have left without a majority, since it has nothing to lose.
 func (r *roller) canSpare(s *Status, group, host int) bool {
+	if r.isJammed(s.Nodes[group*r.Replicas : (group+1)*r.Replicas]) {
+		return true
+	}
 	fit := 0
 	lost := 0
 	for _, member := range r.Group(group) {
@@ -89,6 +93,12 @@ func (r *roller) canSpare(s *Status, group, host int) bool {
 		return false
 	}
 	return true
+}
+
+// isJammed reports whether failed steps, perhaps with lost hosts, have taken half of a group or more.
+func (r *roller) isJammed(group []Node) bool {
+	out := slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !n.failed && !r.isLost(n.Host) })
+	return 2*len(out) >= len(group) && slices.ContainsFunc(out, func(n Node) bool { return n.failed })
 }
 
 // restartAsTarget tells hosts to drain, and to start again as the target.
