@@ -1,15 +1,16 @@
-# Request ids fill the memory of an empty store for good
+# Request ids filled the memory of an empty store for good
 
-Found by an independent tester (a model). Open. Twelve groups on hosts of 256 MiB answered `OOM` with no keys, also after a restart.
+Found by an independent tester (a model). Twelve groups on hosts of 256 MiB answered `OOM` with no keys, also after a restart.
 
-**Cause.** A group forgets ids only past `OnceBytes`, whatever the budget. It counts 160 bytes for an id that takes about 360, so its 8 MiB take about 18.
+**Cause.** A group forgot ids only past `OnceBytes`, whatever the budget, and refused the new ids that would have pushed the old ones out.
 
-**Considered, and not built.**
+**Fix.** If a node's memory has been full for 20 beats, and the ids outweigh the table by `LeastOnceBytes`, the leader logs a join entry that names a place among the ids. Every replica forgets the older half at that entry.
+Tickets from before that place are then too old, so a forgotten id neither runs again nor is told that it has not run. The entry waits for [the level `Edition`](bug-a-derived-key-tears-a-backup.md).
+Such a group does not rest, and a node that begins a snapshot drops its ids with its table.
 
-- Forgetting under pressure. What is remembered decides what an entry does, so every replica must forget at one index. That needs a new command behind a level, and gives up the promised 8 MiB.
-- Counting 360 bytes. It changes what committed entries do, so replicas of two versions would differ.
-- Refusing new ids once memory is tight. Plain writes would go on, but `ONCE` would be refused for good.
+**Tests.** `TestRequestIDsLeaveRoomForData` in `cluster`, which never got its write before; `shed.cfg` and `forget.cfg`, with two plants.
+The random walks of `forget.cfg` missed the plant that ignores the level, which is why `shed.cfg` exists.
 
-**Way out.** Raise the budget and run `instep restart`.
+**Dropped.** Counting an id's real 360 bytes, which only moves the limit. Forgetting whenever memory is full: a store that is full of data would lose its ids for nothing.
 
-**Test.** `TestRequestIDsLeaveRoomForData` in `cluster` is expected to fail.
+**Cost.** Such a group remembers less than 8 MiB, so a late retry may get `ERR ticket too old`. Writes get `OOM` for about 2 s before each halving.

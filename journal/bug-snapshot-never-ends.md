@@ -11,4 +11,4 @@ so a piece covers twice what it earns. `IsWholePiece` now lets a key wait for th
 
 **Dropped.** Charging each key once, which does not help with many large keys. Giving writers only what a piece covers, which would slow them to a few commands for each piece.
 
-**Left.** A command that a user adds is still charged the whole value of its keys, since it may have made any.
+A command that a user adds may have made any value, and [needed another fix](bug-an-added-command-stalls-a-snapshot.md).

@@ -4,8 +4,8 @@ Found by an independent tester (a model). A follower with 128 MiB took a table o
 
 **Cause.** `OnPiece` never looked at the pressure.
 
-**Fix.** With full memory the node leaves a piece's bucket, and asks again at the next beat. It still takes the changes, so deleting keys lets it go on.
-It does take the last sixth of the buckets, which fits in the last quarter of the budget. Otherwise a store that is just full could not replace a disk.
+**Fix.** With 87% of its budget in use, the node leaves a piece's bucket, and asks again at the next beat. It still takes the changes, so deleting keys lets it go on.
+A first version waited from 75%, so [a full store could not replace a disk](bug-full-store-cannot-replace-a-disk.md).
 
 **Test.** `TestASnapshotWaitsForRoom` in `cluster`.
 

@@ -16,5 +16,4 @@ The invariants of real runs compare commits and tables only within one [era](bug
 
 **Cost.** One more look at the log for an append that begins at or below the commit index.
 
-**Left.** A long search of `trust.cfg` found that a hollow node keeps a group from electing if its snapshot was of the entries that were given up. It refuses its vote to every shorter log.
-That is older than this fix and loses nothing: `trust` times out, and the operator empties that disk. `trust.cfg` begins no lull in such a state.
+A long search of `trust.cfg` also found that [a hollow node could block an election](bug-a-hollow-node-blocks-an-election.md).

@@ -17,6 +17,7 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
         slim = FALSE,       \* @lazy
         \* Only within Execute.
         keysInWritten = {}, \* @ghost
+        strayed = FALSE,
 
         \* The request ids of ONCE, oldest first.
         ids = NewLog(0),    \* @lazy
@@ -51,6 +52,31 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
         };
     }
 
+    \* A model that sees a command stray fails. A node stops the command before that write, and takes back its others.
+    macro ChangeOrUndo(c, r) {
+        with (listed = Written(c), before = [k \in {x \in listed : x \in DOMAIN table} |-> table[k]]) {
+            with (keys = listed) {
+                Confine(table, keysInWritten);
+                Confine(table, keys, strayed);
+                Change(c, r);
+            };
+            if (strayed) {
+                table := RemoveAll(table, listed);
+                table := before @@ table;
+            };
+        };
+    }
+
+    macro Conclude(c, r) {
+        if (c.id # "") {
+            replies := (c.id :> r) @@ replies;
+            asked := (c.id :> Asked(c)) @@ asked;
+            ids := LogAppend(ids, c.id);
+            onceBytes := onceBytes + Remembered(c.id, r);
+        };
+        Finish(r);
+    }
+
     \* A ticket is a count of the ids remembered so far. An id that was used
     \* after its ticket was issued is still here if the ticket's place is.
     \* After a restore, a ticket of any size may be an earlier cluster's.
@@ -62,16 +88,10 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
         else {
             with (r = WriteReply(table, c)) {
                 keysInWritten := Written(c);
-                Confine(table, keysInWritten);
-                Change(c, r);
+                if (Carries(c) \/ level < Edition) { Confine(table, keysInWritten); Change(c, r); }
+                else { ChangeOrUndo(c, r); };
                 keysInWritten := {};
-                if (c.id # "") {
-                    replies := (c.id :> r) @@ replies;
-                    asked := (c.id :> Asked(c)) @@ asked;
-                    ids := LogAppend(ids, c.id);
-                    onceBytes := onceBytes + Remembered(c.id, r);
-                };
-                Finish(r);
+                if (strayed) { strayed := FALSE; Conclude(c, Unlisted); } else { Conclude(c, r); };
             };
         };
     }
@@ -119,6 +139,7 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
             if (e.cmd.op # "join") { RunEntry(e); }
             else {
                 if (~sure /\ e.term = term /\ e.cmd.args[self] = FromInt(nonce)) { BecomeSure(); };
+                if (e.cmd.key # "") { for (i \in LogBase(ids) + 1..ToInt(e.cmd.key)) { ForgetOldest(); }; };
                 ChangeLevel(e.cmd.ticket);
             };
         };
@@ -126,6 +147,10 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
 
     macro Forget() {
         await onceBytes > OnceBytes;
+        ForgetOldest();
+    }
+
+    macro ForgetOldest() {
         with (id = LogAt(ids, LogBase(ids) + 1)) {
             onceBytes := onceBytes - Remembered(id, replies[id]);
             replies := Remove(replies, id);

@@ -2,6 +2,9 @@
 (* Old entries are dropped, and sooner when memory is short.                 *)
 EXTENDS Entries
 
+(* A node's memory is full, and deleting keys would not be enough, for the request ids outweigh them. *)
+IsCramped(pressure, crowded, onceBytes, table) == (pressure = MemoryFull \/ crowded # {}) /\ onceBytes > LeastOnceBytes + Size(table)
+
 (*
 --mpcal Compaction {
     part Compaction(ref memory)
@@ -9,8 +12,17 @@ EXTENDS Entries
         mark = 0, older = 0, kept = 0,  \* the next cut of the log, and the bytes applied before and after it
         leaderBase = 0,                 \* where the leader's log begins
         pressure = 0,                   \* @status
-        crowded = {};                   \* followers whose memory is full
-    { Compact(); }
+        crowded = {},                   \* followers whose memory is full
+        cramped = 0;                    \* beats for which the group has been cramped
+    { either { Compact(); } or { Shed(); }; }
+
+    \* What is remembered decides what an entry does, so all replicas forget the older half of the ids at one entry.
+    \* That makes tickets too old, as forgetting always does. Memory then has time to be measured again.
+    macro Shed() {
+        await cramped >= DeadBeats /\ serving /\ logLevel >= Edition /\ logLevel <= limit;
+        cramped := 0;
+        AppendJoin(FromInt(LogLast(ids) - (LogLast(ids) - LogBase(ids)) \div 2));
+    }
 
     macro CutLog() {
         baseTerm := TermAt(log, baseTerm, mark);

@@ -9,6 +9,9 @@ UpToDate(m, log, baseTerm) ==
     \/ m.logTerm > LastTerm(log, baseTerm)
     \/ m.logTerm = LastTerm(log, baseTerm) /\ m.index >= LogLast(log)
 
+(* A hollow node lacked a committed entry, so a majority without it has all that it had. It need protect nothing by its vote. *)
+MayLead(m, log, baseTerm, applied) == applied = Hollow \/ UpToDate(m, log, baseTerm)
+
 (* Whether an append shows that its leader lacks the entry at `commit`. Only `trust` can bring that about. *)
 Contradicts(m, log, baseTerm, commit) ==
     /\ m.index <= commit
@@ -27,7 +30,8 @@ EntryWeight(e) == IF "more" \in DOMAIN e THEN e.bytes ELSE Weight(e.cmd)
 Changes(e) == UNION {Written(Command(e, i)) : i \in 1..Count(e)}
 SetAll(words) == [op |-> "mset", key |-> words[1], args |-> Tail(words), id |-> "", ticket |-> 0]
 
-Join(nonces, change) == [op |-> "join", key |-> "", args |-> [p \in Node |-> FromInt(nonces[p])], id |-> "", ticket |-> change]
+(* If a join has a key, that is the place up to which request ids are forgotten. *)
+Join(nonces, change, cut) == [op |-> "join", key |-> cut, args |-> [p \in Node |-> FromInt(nonces[p])], id |-> "", ticket |-> change]
 
 (* The keys that command c may have left as they are in table t. It did not change the others, or a later one did so again. *)
 (* These commands store only what they carry, or a number. Any other may have made any value.                              *)
@@ -52,6 +56,9 @@ Cost(log, t, lo, hi) ==
     IF lo > hi THEN 0
     ELSE IF lo = hi THEN LET e == LogAt(log, lo) IN Max(EntryWeight(e), BytesChanged(t, e, 1, Count(e)))
     ELSE Cost(log, t, lo, (lo + hi) \div 2) + Cost(log, t, (lo + hi) \div 2 + 1, hi)
+
+(* What the entries lo..hi take beyond their own weight. *)
+Surcharge(log, t, lo, hi) == Cost(log, t, lo, hi) - Cost(log, <<>>, lo, hi)
 
 (* The place of the last request in a queue that has this index. It is in lo..hi. *)
 RECURSIVE Through(_, _, _, _)

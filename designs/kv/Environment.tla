@@ -40,7 +40,7 @@ Variants(m) ==
         await owed # <<>>;
         with (id = Head(owed), r \in {x \in PortReplies(clients[node], id[1]) : x.seq = id[2]}) {
             if (IsResult(r.body)) { answered := answered \cup {[client |-> self, node |-> node, faults |-> FaultsSoFar]}; };
-            monitor := Judge(monitor, id, r.body, session);
+            monitor := IF WasCut(monitor.pending[id].op, r.body, chosen) THEN LinRefuse(monitor, id) ELSE Judge(monitor, id, r.body, session);
             if (IsRedirect(r.body)) { session.redirected := TRUE; };
             owed := Tail(owed);
             clients[node] := PortTake(clients[node], r);
@@ -151,7 +151,7 @@ Variants(m) ==
         await Stormy /\ MayOrder(Len(ordered) + 1);
         with (op \in Orders, n \in IF op \in Advice THEN Leaders ELSE Node,
               to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN 0..Level
-                     ELSE IF op = "trust" THEN {(Len(ordered) + 1) * EraTerms} ELSE {0}) {
+                     ELSE IF op = "trust" THEN {EraStart(Len(ordered) + 1, parent) : parent \in KnownEras(Len(ordered) + 1)} ELSE {0}) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";
             ordered := Append(ordered, op);
             operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);

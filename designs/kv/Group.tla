@@ -21,6 +21,7 @@ Barred == -1
 EntryBytes == 1048576  \* about the most that the replies to one entry's requests may hold
 BulkyBytes == EntryBytes \div 128
 CatchUpBytes == 8 * PieceBytes  \* one message to a follower that is behind; to gain on writers it must exceed WindowBytes
+LeastOnceBytes == 65536  \* of request ids, which a group keeps however short its memory is
 HeldWindows == 8  \* the window is this much wider while a backup holds writes, so that Take can get to its release
 HandoverBeats == DeadBeats \div 5 + 2  \* long enough for a leader whose packets are slow
 
@@ -33,6 +34,16 @@ Backoff(vainTerms, node) == IF vainTerms > HastyTerms THEN (vainTerms - HastyTer
 (* A node that is taking a snapshot is hollow: its table is that of no index. *)
 (* It keeps no entries, takes none, and does not run for election.            *)
 Hollow == -1  \* its value of `applied`
+
+(* Each run of `instep trust` begins an era of terms. An era's number has three digits to the base Tags: how many runs *)
+(* the tool knew of, the tag of the era that it took the group to be in, and a random tag. instep.toml sets the sizes.  *)
+EraTerms == 1000
+Tags == 100
+
+(* Nothing shows that term t comes after the era of term `own`, though it is higher. It may be of a history that was given up. *)
+IsForeign(t, own) ==
+    /\ own >= Tags * Tags * EraTerms /\ t - own >= EraTerms
+    /\ (t \div (Tags * EraTerms)) % Tags # (own \div EraTerms) % Tags
 
 Min(a, b) == IF a < b THEN a ELSE b
 Max(a, b) == IF a > b THEN a ELSE b

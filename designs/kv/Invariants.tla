@@ -3,13 +3,11 @@
 (* clients are promised. The others are why it holds, and they fail sooner.  *)
 EXTENDS Workload
 
-CONSTANTS Node, Majority, OnceBytes
+CONSTANTS Node, Majority, OnceBytes, EraTerms
 VARIABLES clients, operator, boots, monitor, chosen, owed, node, ordered,
           term, log, baseTerm, blank, applied, table, replies, asked, ids, onceBytes, restore,
           role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes, conns,
           cursor, kept, older, backup, saved, added, gathered, words
-
-EraTerms == 1000000  \* the terms that `instep trust` gives are multiples of this
 
 Leaders == {n \in Node : role[n] = "leader"}
 Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
@@ -110,6 +108,7 @@ TablesFollowTheLog ==
     \A n \in Whole :
         LET store == StoreAt(chosen, applied[n])
             forgotten == LogBase(ids[n]) - store.epoch
+            due == IF CutAt(chosen, applied[n]) - store.epoch > Forgotten(store) THEN CutAt(chosen, applied[n]) - store.epoch ELSE Forgotten(store)
             remembered == {store.used[i] : i \in forgotten + 1..Len(store.used)}
         IN /\ applied[n] <= Len(chosen)
            /\ table[n] = store.data
@@ -118,7 +117,7 @@ TablesFollowTheLog ==
            /\ DOMAIN asked[n] = DOMAIN replies[n]
            /\ {<<id, asked[n][id], replies[n][id]>> : id \in DOMAIN replies[n]} = {<<u.id, Fingerprint(u.command), u.reply>> : u \in remembered}
            /\ \A i \in LogBase(ids[n]) + 1..LogLast(ids[n]) : LogAt(ids[n], i) = store.used[i - store.epoch].id
-           /\ IF onceBytes[n] <= OnceBytes THEN forgotten = Forgotten(store) ELSE forgotten < Forgotten(store)
+           /\ IF onceBytes[n] <= OnceBytes THEN forgotten = due ELSE forgotten < due
 
 (******************************** Real runs **********************************)
 (* verify evaluates these on a running cluster. So they use no ghost, and      *)

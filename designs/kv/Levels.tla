@@ -15,7 +15,9 @@ LevelAt(i) ==
     IF i = 0 THEN 0
     ELSE LET c == CommandsOf(chosen[i].entry)[1] IN IF c.op = "join" THEN LevelAfter(LevelAt(i - 1), c.ticket) ELSE LevelAt(i - 1)
 
-IsWithin(entry, l) == \A i \in DOMAIN CommandsOf(entry) : ~IsDisabled(CommandsOf(entry)[i], l)
+IsWithin(entry, l) ==
+    /\ \A i \in DOMAIN CommandsOf(entry) : ~IsDisabled(CommandsOf(entry)[i], l)
+    /\ (entry.cmd.op = "join" /\ entry.cmd.key # "") => l >= Edition
 
 CommandsAreEnabledFirst == \A i \in DOMAIN chosen : IsWithin(chosen[i].entry, LevelAt(i - 1))
 

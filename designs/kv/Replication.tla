@@ -37,10 +37,12 @@ EXTENDS Entries
               \/ /\ logged - kept < WindowBytes \/ (holding /\ logged - kept < HeldWindows * WindowBytes)
                  /\ \A p \in Node : brake[p] = 0 \/ credit[p] > 0;
         SendEntries(inStep \ laggards, sent.index, LogLast(log));
+        if (brake # Zeros) {
+            with (price = unsent + Surcharge(log, table, sent.index + 1, LogLast(log))) { credit := [p \in Node |-> credit[p] - price]; };
+        };
         sent.index := LogLast(log);
         if (laggards # {}) { FallBehind(unsent); };
         if (serving) { logged := logged + unsent; };
-        if (brake # Zeros) { credit := [p \in Node |-> credit[p] - unsent]; };
         unsent := 0;
     }
 
@@ -103,8 +105,8 @@ EXTENDS Entries
     macro Admit() {
         await role = "leader";
         await \/ \E p \in inStep : nonces[p] # 0 /\ nonces[p] # named[p]
-              \/ Level > 0 /\ Wanted(logLevel, known, limit) # logLevel;
-        AppendJoin();
+              \/ logLevel # limit /\ Wanted(logLevel, known, limit) # logLevel;
+        AppendJoin("");
     }
 }
 *)

@@ -78,8 +78,9 @@ EXTENDS Entries
 
     \* The node may have forgotten votes and entries, so it goes on in a term beyond all that absent nodes have used.
     \* Whoever it helps to elect then has a term of its own, and entries that are newer than any which were given up.
+    \* A sure node needs the order only for an era that it would not enter on another node's word.
     macro Trust(unusedTerm) {
-        if (~sure) {
+        if (~sure \/ IsForeign(unusedTerm, term)) {
             if (role \notin {"new", "outdated"}) { Follow(term); };
             EnterTerm(Max(term + 1, unusedTerm));
             BecomeSure();

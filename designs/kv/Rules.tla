@@ -5,7 +5,7 @@
 (* it fails at once. A rule says what a step needs, never that it must happen. *)
 EXTENDS Workload
 
-CONSTANT Node
+CONSTANTS Node, EraTerms, Tags
 VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
           term, log, baseTerm, blank, sent, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
           leader, named, due, pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes,
@@ -71,7 +71,7 @@ IsHonest(n, m) ==
                          /\ m.index = LogLast(log[n]) /\ m.logTerm = FinalTerm(n)
     /\ m.type = "vote" => Reads(n, "ask", LAMBDA a :
                          /\ a.term = m.term /\ a.term > term[n] /\ a.boot = m.boot
-                         /\ a.logTerm >= FinalTerm(n) /\ (a.logTerm = FinalTerm(n) => a.index >= LogLast(log[n]))
+                         /\ applied[n] >= 0 => a.logTerm >= FinalTerm(n) /\ (a.logTerm = FinalTerm(n) => a.index >= LogLast(log[n]))
                          /\ ~sure[n] => a.names[n] = nonce[n])
 
 (* A flush releases the messages of earlier steps, so those are judged only where disks are not buffered. *)
@@ -98,6 +98,13 @@ PromisesWaitForTheDisk ==
 TermsOnlyRise ==
     [][\A n \in Node : (term'[n] # term[n] /\ pc'[n] # "start") => term'[n] > term[n] /\ role'[n] # "leader"]_term
 
+(* A node that has been in an era of `trust` leaves it only by an order, or for one that was begun in knowledge of it. *)
+ErasFollowByFacts ==
+    [][\A n \in Node : (~InMixedModel /\ Runs(n) /\ operator'[n].requests = operator[n].requests) =>
+        LET old == term[n] \div EraTerms
+            new == term'[n] \div EraTerms
+        IN old = 0 \/ new = old \/ (new \div Tags) % Tags = old % Tags]_term
+
 (* A campaign follows a pre-vote or a handover. It has a new term, and counts only the votes for it. *)
 VotesAreCounted ==
     [][\A n \in Node : role'[n] = "candidate" =>
@@ -108,6 +115,11 @@ VotesAreCounted ==
             \/ p = n
             \/ Reads(n, "vote", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.boot = nonce[n] /\ Notes(n, m))
       ]_<<role, term, votes, nonces>>
+
+(* `trust` gives up only what absent nodes hold. *)
+VotersLoseNothing ==
+    [][\A n \in Node : (role'[n] = "leader" /\ role[n] # "leader") => \A p \in votes[n] :
+        (term[p] = term[n] /\ sure[p] /\ applied[p] >= 0) => EntryTerm(log[p], baseTerm[p], commit[p]) <= FinalTerm(n)]_role
 
 ElectionsNeedAQuorum ==
     [][\A n \in Node : (role'[n] = "leader" /\ role[n] # "leader") =>
@@ -236,8 +248,11 @@ RetriesAreNotRefused ==
 
 (* The backup that is being loaded may hold the effect of an earlier attempt. *)
 RestoresDenyNoId ==
-    [][\A n \in Node : \A w \in Queued(writes[n]) : \A r \in clients'[n].replies \ clients[n].replies :
-        (w.cmd.id # "" /\ w.conn = r.conn /\ w.seq = r.seq /\ StoreAt(chosen, applied[n]).loading) => InMixedModel \/ ~IsResult(r.body)]_clients
+    [][\A n \in Node : \A w \in Taken(n) : \A r \in clients'[n].replies \ clients[n].replies :
+        LET store == StoreAt(chosen, applied[n])
+        IN (w.cmd.id # "" /\ w.conn = r.conn /\ w.seq = r.seq /\ ~InMixedModel) =>
+            /\ store.loading => ~IsResult(r.body)
+            /\ (store.run # "" /\ w.cmd.ticket > Ticket(store)) => ~IsOutOfMemory(r.body)]_clients
 
 (* Only full memory refuses a write, and then none enters the log but a DEL or a possible retry. *)
 FullMemoryRefuses ==

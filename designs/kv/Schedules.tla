@@ -2,11 +2,11 @@
 (* The choices for the .cfg files that depend on the state, and the goals.   *)
 EXTENDS Workload
 
-CONSTANTS Replicas, Node, Majority, Leaders
+CONSTANTS Replicas, Node, Majority, Leaders, EraTerms, Tags, IsForeign(_, _)
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
           term, log, baseTerm, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
-          draining, holding, laggards, relayed, skips
+          ordered, draining, holding, laggards, relayed, skips
 
 Stormy == weather.lull = 0
 Unparted(from, to) == (from \in apart) = (to \in apart)
@@ -64,6 +64,11 @@ MostlyBlank(nodes) == [n \in nodes |-> [state |-> IF n = 1 THEN "founded" ELSE "
 FirstOrder(i) == i = 1
 TwoOrders(i) == i <= 2
 
+(* The term that the i-th `trust` gives, if it knows of the order `parent`. *)
+EraStart(i, parent) == ((i * Tags + 2 * parent) * Tags + 2 * i) * EraTerms
+LastOrNone(i) == {0, i - 1}
+AfterEachFault(i) == i <= FaultsSoFar /\ \E n \in Node : ~sure[n]
+
 (* Disks are lost however few copies are left, and the operator trusts what remains. An older version does not bear that. *)
 RecklessFaults(n) == Stormy /\ ~InMixedModel /\ 3 * FaultsSoFar < Len(chosen) /\ n \notin apart /\ apart # {}
 WhileUnsure(i) == ~InMixedModel /\ i <= 3 * FaultsSoFar /\ \E n \in Node : ~sure[n]
@@ -71,12 +76,12 @@ WhileUnsure(i) == ~InMixedModel /\ i <= 3 * FaultsSoFar /\ \E n \in Node : ~sure
 (*********************************** Lulls ***********************************)
 
 PacedLulls == Silent /\ Len(chosen) % 8 = 7
-(* A hollow node votes as if it had the snapshot that it began. If `trust` has given that up, the operator must empty its disk. *)
-NoHollowNodeIsAhead ==
-    LET Last(n) == IF LogLast(log[n]) > LogBase(log[n]) THEN LogAt(log[n], LogLast(log[n])).term ELSE baseTerm[n]
-    IN \A n, p \in Node : (applied[n] < 0 /\ applied[p] >= 0) =>
-        Last(p) > Last(n) \/ (Last(p) = Last(n) /\ LogLast(log[p]) >= LogLast(log[n]))
-LullsAfterTrust == PacedLulls /\ NoHollowNodeIsAhead /\ Cardinality({n \in Node : applied[n] < 0}) < Majority
+(* The operator must empty the disk of a node that is, or may yet be led, two eras behind. *)
+TermsIn(inbox) == UNION {{inbox[lane][i].term : i \in DOMAIN inbox[lane]} : lane \in DOMAIN inbox}
+NoNodeIsLeftOut ==
+    ordered # <<>> => \A n \in Node : \A t \in {term[n]} \cup TermsIn(links[n]) \cup TermsIn(pulseLinks[n]) :
+        ~IsForeign(EraStart(Len(ordered), Len(ordered) - 1), t)
+LullsAfterTrust == PacedLulls /\ NoNodeIsLeftOut /\ Cardinality({n \in Node : applied[n] < 0}) < Majority
 SomeNodeIsHollow == \E n \in Node : applied[n] < 0
 InStorms(n) == Stormy
 StepsSoFar == TLCGet("level")
@@ -134,7 +139,8 @@ RivalMenu(c, i) == IF i = 1 THEN {"fill", "claim"} ELSE {"mset"}
 
 (* A restore's steps in any order, among writes and reads. A pipeline of them can share an entry. *)
 RestoreMenu(c, i) == {"restore"} \cup (IF i % 2 = 1 THEN {"set once"} ELSE {"get", "state"})
-EpochMenu(c, i) == <<{"del once"}, {"claim"}, {"set", "ticket"}, {"epoch"}, {"retry", "once", "ticket"}, {"retry"}>>[i]
+EpochMenu(c, i) == <<{"del once"}, {"claim"}, {"set", "ticket", "retry"}, {"epoch"}, {"retry", "once", "ticket"}, {"retry"}>>[i]
+ShedMenu(c, i) == IF i <= 2 THEN {"once"} ELSE {"once", "retry"}
 ClaimMenu(c, i) == <<{"claim", "set"}, {"set"}, {"claim", "finish"}, {"set", "get"}>>[i]
 
 (*********************************** Plots ***********************************)
@@ -194,6 +200,10 @@ Lags(n) == laggards[n] # {} /\ commit[n] > relayed[n]
 Lagged == \E n \in Serving : Lags(n)
 LostWhileLagging == \E n \in Serving : Lags(n) /\ ~serving'[n]
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
+(* A step in which a follower forgets an id that its leader has had no room for. *)
+IdShed == \E n \in Node \ Leaders : applied[n] > 0 /\ applied'[n] = applied[n] + 1 /\ LogBase(ids'[n]) > LogBase(ids[n])
+(* A leader that serves beside a node with a higher term, which may be of a history that was given up. *)
+Estranged == \E n \in Serving, p \in Node : IsForeign(term[p], term[n])
 (* A candidate that skips a timeout, and stays one. *)
 BackedOff == \E n \in Node : role[n] = "candidate" /\ role'[n] = "candidate" /\ skips'[n] < skips[n]
 TookOver == \E n \in Node : role[n] = "follower" /\ role'[n] = "candidate"

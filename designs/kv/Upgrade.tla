@@ -3,7 +3,7 @@
 (* one would apply it differently, so a group uses it only once every        *)
 (* replica has said that it knows it.                                        *)
 (*                                                                           *)
-(* A group's level is how many of NewCommands it uses. A join entry changes  *)
+(* A group's level says which of NewCommands it uses. A join entry changes   *)
 (* it, and a leader takes such a command only behind that entry. A replica   *)
 (* that applies a level which it does not know stops. The entry that lowers  *)
 (* the level also drops the log, so that an older design can read what is left. *)
@@ -13,9 +13,15 @@ EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands
 Gated == NewCommands
 PutBack == {}
 
-Level == Len(Gated)
+(* What the store itself has learnt since its fourth release counts for this many levels: to forget ids early, and to undo  *)
+(* a write that strays from Written. So a level below it, whatever commands it has, is an older release's. instep.toml sets  *)
+(* it, and so does forget.cfg; the other checks are spared the entry that raises the level.                                  *)
+Edition == 0
+CommandsAt(level) == IF level >= Edition THEN level - Edition ELSE level
+
+Level == Edition + Len(Gated)
 KnownTo(node) == IF node \in PutBack THEN 0 ELSE Level
-IsDisabled(c, level) == level < Level /\ \E i \in level + 1..Level : Gated[i] = c.op
+IsDisabled(c, level) == level < Level /\ \E i \in CommandsAt(level) + 1..Len(Gated) : Gated[i] = c.op
 
 (* The level that a leader wants behind its log: as high as all know, and no higher than the operator allows. *)
 Wanted(logLevel, known, limit) ==

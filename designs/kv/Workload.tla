@@ -18,6 +18,7 @@ FirstApart == {{}}   \* the sets of nodes that can be cut off at first,
 Sides == {{}}        \* and later
 Orders == {}         \* kinds of order that the operator gives,
 MayOrder(i) == FALSE \* and whether the i-th may come now
+KnownEras(i) == {i - 1}  \* the order that the i-th `trust` may take for the last one, or 0
 Advice == {"move", "sick", "well"}  \* orders that go to a leader and name a node,
 Named(nodes) == nodes \cup {0}      \* perhaps one that does not exist
 Suspicions == 0      \* how often the failure detector may suspect each node
@@ -198,13 +199,24 @@ Settled(monitor, chosen) ==
 
 CommandsOf(entry) == <<entry.cmd>> \o (IF "more" \in DOMAIN entry THEN entry.more ELSE <<>>)
 
-RECURSIVE ServeAll(_, _), Chosen(_, _, _, _)
-ServeAll(store, commands) == IF commands = <<>> THEN store ELSE ServeAll(Serve(store, Head(commands)).state, Tail(commands))
+(* The highest place up to which one of the first i entries has had request ids forgotten. *)
+CutAt(chosen, i) ==
+    LET cuts == {0} \cup {ToInt(chosen[j].entry.cmd.key) : j \in {k \in 1..i : chosen[k].entry.cmd.op = "join" /\ chosen[k].entry.cmd.key # ""}}
+    IN CHOOSE cut \in cuts : \A other \in cuts : cut >= other
+
+(* An attempt with a ticket from before that place changes nothing. It may be told "too old", which denies no earlier attempt. *)
+IsBefore(request, cut) == request.id # "" /\ request.ticket < cut
+WasCut(request, reply, chosen) == reply = TooOld /\ IsBefore(request, CutAt(chosen, Len(chosen)))
+
+RECURSIVE ServeAll(_, _, _), Chosen(_, _, _, _)
+ServeAll(store, commands, cut) ==
+    IF commands = <<>> THEN store
+    ELSE ServeAll(IF IsBefore(Head(commands), cut) THEN store ELSE Serve(store, Head(commands)).state, Tail(commands), cut)
 
 Chosen(chosen, log, commit, term) ==
     IF Len(chosen) >= commit THEN chosen
     ELSE LET entry == LogAt(log, Len(chosen) + 1)
              before == StoreAt(chosen, Len(chosen))
-             after == IF entry.cmd.op = "join" THEN before ELSE ServeAll(before, CommandsOf(entry))
+             after == IF entry.cmd.op = "join" THEN before ELSE ServeAll(before, CommandsOf(entry), CutAt(chosen, Len(chosen)))
          IN Chosen(Append(chosen, [entry |-> entry, term |-> term, store |-> after]), log, commit, term)
 =============================================================================

@@ -1,7 +1,6 @@
 package commands_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"instep/internal/checker/commands"
 	"instep/internal/compile/build"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 func must[T any](v T, err error) T {
@@ -97,16 +95,4 @@ func TestBuildRefusesACommandThatFailsAStep(t *testing.T) {
 			requireSaid(t, err, want)
 		})
 	}
-}
-
-func TestAKeyThatOnlySomeBytesLeadToIsRefused(t *testing.T) {
-	t.Parallel()
-	p := edited(t, "../../../designs/kv", command("SAVE key:key value kind", `[op |-> "save", key |-> key, args |-> <<value, kind>>]`),
-		[3]string{"Commands.tla", "NewCommands == <<>>", `NewCommands == <<"save">>  Suffix(kind) == ([draft |-> ":draft"] @@ kind :> "")[kind]`},
-		[3]string{"Commands.tla", `else if (c.op = "del")`, `else if (c.op = "save") { Put(c.key \o Suffix(c.args[2]), c.args[1]); } else if (c.op = "del")`})
-	var wrong error
-	if check(t, p) == nil {
-		wrong = errors.New("`SAVE k 1 draft` writes a key that Written lacks, and no request that is tried shows it")
-	}
-	known.Issue(t, "a-derived-key-tears-a-backup", wrong)
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,11 +9,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"instep/internal/engine/process/deploy"
-	"instep/internal/selftest/known"
 	"instep/runtime/node"
 )
 
@@ -72,20 +71,36 @@ func TestASnapshotEndsUnderWritesThatChangeNothing(t *testing.T) {
 	eventually(t, "the follower caught up", func() bool { return f.Status(t.Context()).Nodes[id].Well() })
 }
 
-func TestASnapshotWaitsForRoom(t *testing.T) {
-	const keys = 1000
-	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3, NoCheck: true, NoCopy: true, RetainMiB: 64})
+// stallSnapshot makes a group with so many large keys, and a follower whose memory fills while it takes them.
+func stallSnapshot(t *testing.T, keys int) (f *Folder, id int) {
+	f, _ = store(t, deploy.Plan{Groups: 1, Replicas: 3, NoCheck: true, NoCopy: true, RetainMiB: 64})
 	client := connect(t, f)
 	for i := range keys {
 		succeed(t, client.Set(t.Context(), fmt.Sprint(i), strings.Repeat("x", 150000), 0).Err())
 	}
-	id := loseDisk(t, f)
+	id = loseDisk(t, f)
 	f.MemoryMiB = deploy.MinMemoryMiB
 	succeed(t, f.Save(), f.Start(id))
-	follower := func() Node { return f.Status(t.Context()).Nodes[id] }
 	eventually(t, "its memory was full", func() bool {
-		return fmt.Sprint(follower().Vars["pressure"]) == fmt.Sprint(int(node.MemoryFull))
+		return fmt.Sprint(f.Status(t.Context()).Nodes[id].Vars["pressure"]) == fmt.Sprint(int(node.MemoryFull))
 	})
+	return f, id
+}
+
+func TestANodeWhoseSnapshotIsGivenUpStillVotes(t *testing.T) {
+	f, hollow := stallSnapshot(t, 1000)
+	emptied := 3 - hollow
+	trustOnly(t, f, []int{hollow, emptied}, emptied)
+	client := connect(t, f)
+	eventually(t, "the group took a write", func() bool { return client.Set(t.Context(), "k", "1", 0).Err() == nil })
+	expect(t, client, "exists 0", "0")
+}
+
+func TestASnapshotWaitsForRoom(t *testing.T) {
+	const keys = 1000
+	f, id := stallSnapshot(t, keys)
+	client := connect(t, f)
+	follower := func() Node { return f.Status(t.Context()).Nodes[id] }
 	for i := 10; i < keys; i++ {
 		succeed(t, client.Del(t.Context(), fmt.Sprint(i)).Err())
 	}
@@ -98,15 +113,39 @@ func TestASnapshotWaitsForRoom(t *testing.T) {
 	}
 }
 
+func TestAFullStoreReplacesADisk(t *testing.T) {
+	const groups = 12
+	f, _ := store(t, deploy.Plan{Groups: groups, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3,
+		NoCheck: true, NoCopy: true, RetainMiB: 64, MemoryMiB: 256})
+	client := connect(t, f)
+	stored := 0
+	for refused := 0; refused < 10; {
+		if err := client.Set(t.Context(), fmt.Sprint(stored), strings.Repeat("x", 100000), 0).Err(); err == nil {
+			stored++
+			refused = 0
+		} else if redis.HasErrorPrefix(err, "OOM") {
+			refused++
+			time.Sleep(200 * time.Millisecond) // until the memory has been measured again
+		}
+	}
+	first := f.NodesOn(2)[0].ID
+	succeed(t, syscall.Kill(f.Status(t.Context()).Nodes[first].Pid, syscall.SIGKILL))
+	eventually(t, "the host was gone", func() bool { return f.Status(t.Context()).Nodes[first].Pid == 0 })
+	succeed(t, os.RemoveAll(f.DataDir(2)), f.Start(2))
+	eventually(t, "all nodes were well", func() bool {
+		return !slices.ContainsFunc(f.Status(t.Context()).Nodes, func(n Node) bool { return !n.Well() })
+	})
+}
+
 func TestRequestIDsLeaveRoomForData(t *testing.T) {
 	const groups = 8
 	f, _ := store(t, deploy.Plan{Groups: groups, Replicas: 1, Layout: deploy.HostLayout, Hosts: 1,
 		NoCheck: true, NoCopy: true, RetainMiB: 64, MemoryMiB: deploy.MinMemoryMiB})
 	client := connect(t, f)
 	ctx := t.Context()
-	isFull := func(err error) bool { return err != nil && strings.HasPrefix(err.Error(), "OOM") }
-	var wrong error
-	for batch := 0; batch < groups*60 && wrong == nil; batch++ {
+	expect(t, client, "once first 0 id incr first", "1")
+	isFull := false
+	for batch := 0; batch < groups*60 && !isFull; batch++ {
 		key := fmt.Sprint(batch)
 		ticket := must(client.Do(ctx, "ticket", key).Result())
 		_, _ = client.Pipelined(ctx, func(p redis.Pipeliner) error { // some are refused
@@ -115,10 +154,15 @@ func TestRequestIDsLeaveRoomForData(t *testing.T) {
 			}
 			return nil
 		})
-		if isFull(client.Set(ctx, key, "", 0).Err()) {
-			wrong = errors.New("a store without keys answers OOM")
-		}
+		isFull = redis.HasErrorPrefix(client.Set(ctx, key, "", 0).Err(), "OOM")
 		succeed(t, client.Del(ctx, key).Err())
 	}
-	known.Issue(t, "once-ids-fill-memory-for-good", wrong)
+	if !isFull {
+		t.Fatal("the ids did not fill the memory")
+	}
+	eventually(t, "a store with one key took a write", func() bool { return client.Set(ctx, "k", "", 0).Err() == nil })
+	if n, err := client.Do(ctx, "once", "first", 0, "id", "incr", "first").Int(); n != 1 && !redis.HasErrorPrefix(err, "ticket too old") {
+		t.Errorf("a retry of the first request got %d, %v", n, err)
+	}
+	expect(t, client, "get first", "1")
 }

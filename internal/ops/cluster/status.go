@@ -222,7 +222,11 @@ func stopReason(messages []byte) string {
 // compare fills in what a group's nodes say about each other, and reports whether the group serves.
 func compare(group []Node) (serves bool) {
 	var progress, term int64
-	for _, n := range group {
+	for i, n := range group {
+		if isLeftOut(n, group) {
+			group[i].Problem = "it missed a run of trust, and holds another history than its group: empty its disk"
+			continue
+		}
 		progress = max(progress, n.progress)
 		if n.Role == RoleLeader {
 			term = max(term, n.term)
@@ -237,7 +241,7 @@ func compare(group []Node) (serves bool) {
 			n.Serving = false
 		}
 		if n.Up() {
-			n.Lag = progress - n.progress
+			n.Lag = max(progress-n.progress, 0)
 		}
 		serves = serves || n.Serving
 		saysServing = saysServing || n.saysServing

@@ -3,28 +3,17 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"instep/internal/engine/process/admin"
-	"instep/internal/engine/process/deploy"
 	"instep/runtime/declare"
 )
 
-const (
-	// trustTimeout is how long the groups that have a sure majority again may take to serve.
-	trustTimeout = time.Minute
-	// eraTerms is how many terms an era has. Each run of Trust begins one, and eraFile has the number of the last.
-	eraTerms = 1_000_000
-	eraFile  = "trust-era"
-)
+// trustTimeout is how long the groups that have a sure majority again may take to serve.
+const trustTimeout = time.Minute
 
 // Trust tells unsure nodes of groups that do not serve that their disks are good enough, and waits for the groups
 // that can then serve. It never makes more than a bare majority of a group sure. An election then needs the vote of
@@ -40,7 +29,7 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return err
 	}
 	var trusted []Node
-	var opened []int
+	var groups, opened []int
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
 		chosen, opens, err := chooseTrusted(group, nodes, f.statusNames())
 		if err != nil {
@@ -48,14 +37,22 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		} else if opens {
 			opened = append(opened, group[0].Group)
 		}
+		if len(chosen) > 0 {
+			groups = append(groups, group[0].Group)
+		}
 		trusted = append(trusted, chosen...)
 	}
-	term, err := f.unusedTerm(s.Nodes, time.Now())
+	terms, err := f.beginEras(s.Nodes, groups)
 	if err != nil {
 		return err
 	}
+	for _, n := range s.Nodes {
+		if n.Up() && !n.Unsure && slices.Contains(groups, n.Group) && isForeign(terms[n.Group], n.term) {
+			trusted = append(trusted, n) // the election needs it, and it would not follow the others
+		}
+	}
 	for _, n := range trusted {
-		if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Trust, N: term}); err != nil {
+		if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Trust, N: terms[n.Group]}); err != nil {
 			return err
 		} else if !accepted {
 			return fmt.Errorf("node %d refused the order", n.ID)
@@ -67,25 +64,6 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return !slices.ContainsFunc(opened, func(g int) bool { return !compare(s.Nodes[g*f.Replicas : (g+1)*f.Replicas]) }), nil
 	})
 	return err
-}
-
-// unusedTerm begins an era, and gives its first term. Absent nodes may be in any era that a node which answers or this
-// folder knows of. The clock only orders runs from different folders, of which no node that answers has heard.
-func (f *Folder) unusedTerm(nodes []Node, now time.Time) (int64, error) {
-	name := filepath.Join(f.Dir, eraFile)
-	var era int64
-	if text, err := os.ReadFile(name); err == nil {
-		if era, err = strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err != nil {
-			return 0, fmt.Errorf("%s: %w", name, err)
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	for _, n := range nodes {
-		era = max(era, n.term/eraTerms)
-	}
-	era = max(era+1, now.Unix())
-	return era * eraTerms, deploy.WriteFile(name, fmt.Appendln(nil, era), 0o600)
 }
 
 func (s *Status) requireUnsure(nodes []int) error {

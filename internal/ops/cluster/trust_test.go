@@ -3,10 +3,11 @@ package cluster
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
-	"time"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
@@ -91,19 +92,84 @@ func TestANodeThatMissedTrustTakesTheNewHistory(t *testing.T) {
 	}
 }
 
+// trustOnly stops the only group, empties some disks, and starts and trusts a majority.
+func trustOnly(t *testing.T, f *Folder, running []int, emptied ...int) {
+	t.Helper()
+	must(f.Down(t.Context()))
+	succeed(t, os.RemoveAll(f.WitnessDir()))
+	for _, id := range emptied {
+		succeed(t, os.RemoveAll(f.DataDir(id)))
+	}
+	for _, id := range running {
+		succeed(t, f.Start(id))
+		eventually(t, "it was unsure", func() bool { return f.Status(t.Context()).Nodes[id].Unsure })
+	}
+	succeed(t, f.Trust(t.Context(), running))
+}
+
+// The second run knows nothing of the first, whose terms are higher, and a node that has those comes back.
+func TestAnEarlierTrustDoesNotOverruleALaterOne(t *testing.T) {
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
+	for range 3 {
+		must(f.beginEras(nil, []int{0}))
+	}
+	trustOnly(t, f, []int{0, 1})
+	expect(t, connect(t, f), "set k given-up", "OK")
+	eventually(t, "the first had the write", func() bool { return f.Status(t.Context()).Nodes[0].Lag == 0 })
+	succeed(t, os.Remove(filepath.Join(f.Dir, eraFile)))
+	// The first node keeps its witness, so that it is sure when it returns.
+	succeed(t, syscall.Kill(f.Status(t.Context()).Nodes[0].Pid, syscall.SIGKILL))
+	must(f.Down(t.Context()))
+	succeed(t, os.RemoveAll(f.DataDir(1)), os.RemoveAll(f.DataDir(2)), f.Start(1), f.Start(2))
+	eventually(t, "two were unsure", func() bool {
+		nodes := f.Status(t.Context()).Nodes
+		return nodes[1].Unsure && nodes[2].Unsure
+	})
+	succeed(t, f.Trust(t.Context(), []int{1, 2}))
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	must(f.Down(t.Context()))
+	succeed(t, f.Start(0))
+	eventually(t, "it ran for election", func() bool { return f.Status(t.Context()).Nodes[0].Role == "hopeful" })
+	succeed(t, f.Start(1), f.Start(2))
+	eventually(t, "the group served", func() bool { return f.Status(t.Context()).Serving == 1 })
+	expect(t, connect(t, f), "get k", "acknowledged")
+	returned := f.Status(t.Context()).Nodes[0]
+	if !strings.Contains(returned.Problem, "empty its disk") {
+		t.Errorf("the status of the node that returned is %+v", returned)
+	}
+	succeed(t, syscall.Kill(returned.Pid, syscall.SIGKILL))
+	eventually(t, "it was gone", func() bool { return f.Status(t.Context()).Nodes[0].Pid == 0 })
+	succeed(t, os.RemoveAll(f.DataDir(0)), f.Start(0))
+	awaitLevel(t, f)
+	expect(t, connect(t, f), "get k", "acknowledged")
+}
+
+// Only the folder remembers the first run, and a node that was in it and missed the second catches up by itself.
+func TestANodeFollowsATrustThatKnewOfItsOwn(t *testing.T) {
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
+	trustOnly(t, f, []int{0, 1})
+	expect(t, connect(t, f), "set k given-up", "OK")
+	trustOnly(t, f, []int{1, 2}, 1, 2)
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	succeed(t, f.Start(0))
+	awaitLevel(t, f)
+	expect(t, connect(t, f), "get k", "acknowledged")
+}
+
 func TestEachTrustHasALaterTerm(t *testing.T) {
 	blank := func() *Folder { return &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}} }
 	f := blank()
-	now := time.Now()
-	first := must(f.unusedTerm(nil, now))
+	first := must(f.beginEras(nil, []int{0, 1}))[0] + 7
 	for what, term := range map[string]int64{
-		"the folder": must(f.unusedTerm(nil, now.Add(-time.Hour))),
-		"a node":     must(blank().unusedTerm([]Node{{term: first + 7}}, now.Add(-time.Hour))),
-		"the clock":  must(blank().unusedTerm(nil, now.Add(time.Second))),
+		"the folder": must(f.beginEras(nil, []int{0}))[0],
+		"a node":     must(blank().beginEras([]Node{{term: first}}, []int{0}))[0],
 	} {
-		if term < first+eraTerms {
+		if term < first+eraTerms || isForeign(term, first) {
 			t.Errorf("with only %s to go by, term %d followed %d", what, term, first)
 		}
+	}
+	if unrelated := must(blank().beginEras(nil, []int{0}))[0] + runTerms; !isForeign(unrelated, first) {
+		t.Errorf("term %d claims to follow %d", unrelated, first)
 	}
 }
 

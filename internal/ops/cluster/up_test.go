@@ -27,8 +27,12 @@ import (
 const storeDesign = "../../../designs/kv"
 
 func store(t *testing.T, plan deploy.Plan) (*Folder, Options) {
+	return upStore(t, plan, must(project.Open(storeDesign)))
+}
+
+func upStore(t *testing.T, plan deploy.Plan, design *project.Project) (*Folder, Options) {
 	plan.Port = porttest.Reserve(t)
-	o := Options{Dir: filepath.Join(t.TempDir(), "a cluster"), Plan: plan, Build: build.Options{Project: must(project.Open(storeDesign)), Unchecked: true}}
+	o := Options{Dir: filepath.Join(t.TempDir(), "a cluster"), Plan: plan, Build: build.Options{Project: design, Unchecked: true}}
 	t.Cleanup(func() {
 		if f, err := Open(o.Dir); err == nil {
 			_ = f.Remove(context.Background())

@@ -75,7 +75,7 @@ var assorted = []Plant{
 	},
 	{
 		Name:   "retry-is-refused-for-memory",
-		Edits:  []Edit{{`noRoom /\ (r.body.id = "" \/ IsNewId(r.body, replies, ids, log, applied))`, "noRoom"}},
+		Edits:  []Edit{{`noRoom /\ (r.body.id = "" \/ IsNewId(r.body, replies, ids, restore, log, applied))`, "noRoom"}},
 		Config: "full.cfg",
 	},
 	{
@@ -129,6 +129,39 @@ var assorted = []Plant{
 		Name:   "trust-keeps-its-term",
 		Edits:  []Edit{{"EnterTerm(Max(term + 1, unusedTerm));", ""}},
 		Config: "trust.cfg",
+	},
+	{
+		Name: "second-trust-votes-for-any-log",
+		Edits: []Edit{{
+			`applied = Hollow \/ UpToDate`,
+			`applied = Hollow \/ (LastTerm(log, baseTerm) >= EraTerms /\ m.term - LastTerm(log, baseTerm) >= EraTerms) \/ UpToDate`,
+		}},
+		Config: "trust.cfg",
+	},
+	{
+		Name:   "loading-group-calls-an-id-new",
+		Edits:  []Edit{{`~restore.loading /\ c.ticket <= LogLast(ids)`, "c.ticket <= LogLast(ids)"}},
+		Config: "epoch.cfg",
+	},
+	{
+		Name:   "restored-group-calls-a-foreign-id-new",
+		Edits:  []Edit{{`~restore.loading /\ c.ticket <= LogLast(ids)`, "~restore.loading"}},
+		Config: "epoch.cfg",
+	},
+	{
+		Name:   "any-higher-era-is-entered",
+		Edits:  []Edit{{"if (IsForeign(m.term, term)) { skip; }", "if (FALSE) { skip; }"}},
+		Config: "eras.cfg",
+	},
+	{
+		Name:   "ids-are-shed-below-their-level",
+		Edits:  []Edit{{`serving /\ logLevel >= Edition`, "serving"}},
+		Config: "shed.cfg",
+	},
+	{
+		Name:   "shed-ids-leave-their-tickets-good",
+		Edits:  []Edit{{"{ ForgetOldest(); }; };", "{ replies := Remove(replies, LogAt(ids, i)); }; };"}},
+		Config: "shed.cfg",
 	},
 	{
 		Name: "given-up-history-is-kept",

@@ -2,7 +2,7 @@ package storeplant
 
 // ignoresCanvass has a node give no support while condition holds.
 func ignoresCanvass(condition string) []Edit {
-	const guard = `if (role # "leader" /\ UpToDate(m, log, baseTerm)`
+	const guard = `if (role # "leader" /\ MayLead(m, log, baseTerm, applied)`
 	return []Edit{{guard, guard + ` /\ ~(` + condition + ")"}}
 }
 

@@ -1,0 +1,13 @@
+# A node whose snapshot was given up kept its group from electing
+
+Found by a long search of `trust.cfg`, and then shown on real nodes: `trust` timed out.
+
+**Cause.** A hollow node voted as if it had the whole snapshot, so it refused every log that was left.
+
+**Fix.** It votes for any log. A node becomes hollow only if it lacks a committed entry, so a majority without it has all that it had. `CommittedEntriesAreKept` has always counted it as holding nothing.
+
+**Tests.** `TestANodeWhoseSnapshotIsGivenUpStillVotes` in `cluster`. The lulls of `trust.cfg` no longer avoid that state.
+
+**Dropped.** Doing so only across eras, which the argument does not need.
+
+**Left.** If every node that is left is hollow, none can run. They hold no data, so empty a disk.
