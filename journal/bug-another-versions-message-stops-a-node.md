@@ -10,6 +10,9 @@ The schema said only how a value is encoded. So the two versions looked alike, t
 During an upgrade a host tests each message of the other version, even if the encodings are the same, and loses one that does not fit, as it does one with an unknown string.
 Durable mailboxes were not affected: stored types are already widened, and such designs change only with a full stop.
 
+**What failed.** At first every segment and checkpoint stored `expects` with the rest of its schema. That filled the smallest disks of the store's simulation, in about 6% of its seeds.
+Logs now leave it out, which `TestLogsDoNotStoreWhatALinkExpects` in `disk/record` shows.
+
 **Not chosen.** Widening each message's integers would turn the store's sets of nodes into trees, and would leave the arrays.
 
 **Test.** `TestAValueForWhichTheOtherVersionHasNoRoomIsFound` in `checker/mixed`, `TestAMessageForWhichTheCodeHasNoRoomIsNotDelivered` in `compile/build`, and `TestAnotherVersionWithTheSameEncodingIsADialect` in `network/link`.

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"sync"
 
 	"instep/runtime/schema"
@@ -35,8 +36,14 @@ func parseSchema(text []byte) (*schema.Schema, error) {
 }
 
 // schemaText is a schema as JSON, which cannot fail for its types.
+// It leaves out what links expect, which no reader needs.
 func schemaText(s *schema.Schema) []byte {
-	text, _ := json.Marshal(s)
+	stored := *s
+	stored.Resources = slices.Clone(s.Resources)
+	for i := range stored.Resources {
+		stored.Resources[i].Expects = nil
+	}
+	text, _ := json.Marshal(&stored)
 	return text
 }
 
