@@ -15,5 +15,11 @@ ServeSlot(store, request) ==
       [] OTHER                 -> {ServeClient(store, [request EXCEPT !.ticket = 0, !.id = @ \o " " \o request.key])}
                                   \cup {[state |-> store, reply |-> error] : error \in IdErrors}
 
+(* A group whose memory is full may forget ids early, once they take over 64 KiB. Each takes at most 192 bytes and its reply. *)
+ServeGroup(store, request) ==
+    LET mayForget == \E i \in DOMAIN store.used : Len(store.used) * (192 + Len(store.used[i].reply.text)) > 65536
+        tooOld == [state |-> store, reply |-> SaysError("ERR ticket too old: this request may or may not have been applied")]
+    IN {Serve(store, request)} \cup {outcome \in {tooOld} : request.id # "" /\ request.ticket < Ticket(store) /\ mayForget}
+
 NeverRan(text) == IsNotEnabled(SaysError(text))
 =============================================================================
