@@ -12,3 +12,5 @@ Running the rule rightly needs the types of the version between, which the new d
 **Test.** Two rows of `TestAConversionThatWouldLoseDataIsRefused`.
 
 **Cost.** That upgrade takes two steps, also if the fields went to other records than the rule reads.
+
+**Wrong advice.** The refusal first also advised making one migration of the two. A second tester did that, and lost the same money with `--unchecked`: `old.X` is the old data, without the migration's own fields. The advice is gone.

@@ -153,7 +153,7 @@ func (r Route) requireFieldsLast() error {
 		for _, name := range readBy(m.Forward) {
 			if adder != "" && (made[name] || r.start.hasStored(name, (*Type).HasRecords)) {
 				return fmt.Errorf("migration %s reads %s, whose records would not yet have the fields of migration %s; "+
-					"change to a design with %[3]s before this one, or make one migration of the two", m.Name, name, adder)
+					"change to a design with %[3]s before this one", m.Name, name, adder)
 			}
 		}
 		for _, rule := range m.Forward {
@@ -190,6 +190,13 @@ func readBy(rules []Rule) (names []string) {
 // On the way back it may lack any, if nothing is lost with it. Only the stored data can show that.
 func (r Route) Drops(name string) bool {
 	return r.Back || slices.ContainsFunc(r.Stages, func(s Stage) bool { return slices.Contains(s.spent, name) })
+}
+
+// Makes reports whether one of the route's rules makes a variable.
+func (r Route) Makes(name string) bool {
+	return slices.ContainsFunc(r.Stages, func(s Stage) bool {
+		return slices.ContainsFunc(s.Rules, func(rule Rule) bool { return rule.Var == name })
+	})
 }
 
 // GivesUp reports whether a way forward has a migration that lists a variable under drop.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/runtime/schema"
 )
@@ -13,7 +14,9 @@ import (
 
 // requirePlaces refuses a change that would give a node's data or a port's address to another, or that the cluster has no room for.
 func (f *Folder) requirePlaces(source, target *version) error {
-	if err := keepPlaces("node", "data", nodeNames(source.Schema), nodeNames(target.Schema)); err != nil {
+	if err := keepProcesses(source.Schema, target.Schema); err != nil {
+		return err
+	} else if err := keepHoldings(source, target); err != nil {
 		return err
 	}
 	for _, n := range f.Group(0) {
@@ -26,25 +29,59 @@ func (f *Folder) requirePlaces(source, target *version) error {
 		return fmt.Errorf("port %s would have no address: the cluster was made with %d for each node\n"+
 			"    hint: take the new requests at a port that the design has", ports[len(ports)-1], room)
 	}
-	return keepPlaces("port", "address", f.addressed(source), ports)
+	return keepPorts(f.addressed(source), ports)
 }
 
-// keepPlaces requires that a name which is in both lists has one position in both. An empty name stands for nothing.
-func keepPlaces(kind, what string, before, after []string) error {
-	for was, name := range before {
-		if now := slices.Index(after, name); name != "" && now >= 0 && now != was {
-			return fmt.Errorf("%s %s would get another %[1]s's %[3]s: it was number %d in the design, and is now number %d\n"+
-				"    hint: declare the %[1]ss in the order that they had", kind, name, what, was, now)
+// keepProcesses requires that a process of both versions is on one node in both.
+func keepProcesses(source, target *schema.Schema) error {
+	for was, n := range source.Nodes {
+		for _, id := range n.IDs {
+			if now := slices.IndexFunc(target.Nodes, func(n schema.Node) bool { return slices.Contains(n.IDs, id) }); now >= 0 && now != was {
+				return fmt.Errorf("process %s would get another node's data and address: it was on node %d of its group, and is now on node %d\n"+
+					"    hint: declare the processes in the order that they had, and keep those of a [[node]] together", id, was, now)
+			}
 		}
 	}
 	return nil
 }
 
-func nodeNames(s *schema.Schema) (names []string) {
-	for _, n := range s.Nodes {
-		names = append(names, n.Name)
+// keepHoldings requires that each part of a stored global stays with its node, unless a migration makes the variable anew.
+func keepHoldings(source, target *version) error {
+	route, err := schema.RouteBetween(source.Schema, target.Schema)
+	if err != nil {
+		return nil // requireStorage says so
 	}
-	return names
+	before, err := source.holdings()
+	if err != nil {
+		return nil // the check of the change says that the cluster's design cannot be read
+	}
+	after, err := target.holdings()
+	if err != nil {
+		return err
+	}
+	for _, was := range before {
+		moved := slices.IndexFunc(after, func(now build.Holding) bool { return now.Node != was.Node && now.Overlaps(was) })
+		if moved >= 0 && !route.Makes(was.Var) {
+			return fmt.Errorf("node %d would use a part of %s whose data only node %d has\n"+
+				"    hint: leave each part with its node, and send its value in a message", after[moved].Node, was.Var, was.Node)
+		}
+	}
+	return nil
+}
+
+func (v *version) holdings() ([]build.Holding, error) {
+	return build.Holdings(build.Options{Project: v.Project, Lib: v.Lib, Constants: v.Constants}, v.Schema)
+}
+
+// keepPorts requires that a port of both lists has one position in both. An empty name stands for none.
+func keepPorts(before, after []string) error {
+	for was, name := range before {
+		if now := slices.Index(after, name); name != "" && now >= 0 && now != was {
+			return fmt.Errorf("port %s would get another port's address: it was number %d in the design, and is now number %d\n"+
+				"    hint: declare the ports in the order that they had", name, was, now)
+		}
+	}
+	return nil
 }
 
 // addressed names a version's ports, by the number of their address, up to the last one that any host listens on.

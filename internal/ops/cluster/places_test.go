@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"instep/internal/selftest/porttest"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
+	"instep/runtime/schema"
 	"instep/runtime/serve"
 )
 
@@ -61,8 +64,41 @@ func TestAChangeKeepsEachNodesData(t *testing.T) {
 	}
 	p := upPurse(t, withNodes("1", "2"))
 	for _, stop := range []bool{false, true} {
-		p.change(withNodes("2", "1"), stop, "node 1 would get another node's data")
+		p.change(withNodes("2", "1"), stop, "process 1 would get another node's data")
 	}
+}
+
+func TestAChangeKeepsEachThreadOnItsNode(t *testing.T) {
+	paired := func(a, b string) *schema.Schema {
+		return &schema.Schema{Nodes: []schema.Node{{Name: "1", IDs: []string{"1", a}}, {Name: "2", IDs: []string{"2", b}}}}
+	}
+	noError(t, keepProcesses(paired("3", "4"), paired("3", "5")))
+	if err := keepProcesses(paired("3", "4"), paired("4", "3")); err == nil || !strings.Contains(err.Error(), "process 3") {
+		t.Errorf("threads that change nodes gave %v", err)
+	}
+}
+
+func TestAChangeKeepsEachPartOfAGlobalWithItsNode(t *testing.T) {
+	t.Parallel()
+	shards := func(shardOf string) *project.Project {
+		dir := t.TempDir()
+		noError(t, os.WriteFile(filepath.Join(dir, project.FileName), []byte("durable = true\n[mailbox.inbox]\nkind = 'set'\n"), 0o600))
+		noError(t, os.WriteFile(filepath.Join(dir, "shards.tla"), []byte(`---- MODULE shards ----
+EXTENDS Integers
+ShardOf == `+shardOf+`
+(* --algorithm shards {
+    variables held = [s \in {"a", "b", "c"} |-> 0], inbox = [p \in {1, 2} |-> {}];
+    process (P \in {1, 2}) {
+    give: inbox[3 - self] := @ \cup {self};
+    take: with (n \in inbox[self]) { inbox[self] := @ \ {n}; held[ShardOf[self]] := @ + n; };
+    }
+} *)
+====`), 0o600))
+		return must(project.Open(dir))
+	}
+	p := upPurse(t, shards(`<<"a", "b">>`))
+	p.change(shards(`<<"b", "a">>`), true, "node 1 would use a part of held whose data only node 0 has")
+	p.change(shards(`<<"a", "c">>`), true, "")
 }
 
 func embeddedPurse(t *testing.T, settings string) *project.Project {

@@ -1,0 +1,85 @@
+package build
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/model/eval"
+	"instep/internal/model/layout"
+	"instep/runtime/schema"
+)
+
+// Holding is a part of a stored global that only one node has. The other nodes keep its initial value there.
+type Holding struct {
+	Var string
+	// Keys lead to the part, as TLA+ text. There are none for the whole variable.
+	Keys []string
+	// Node is an index into the schema's nodes.
+	Node int
+}
+
+// Overlaps reports whether two holdings have data in common.
+func (h Holding) Overlaps(other Holding) bool {
+	shared := min(len(h.Keys), len(other.Keys))
+	return h.Var == other.Var && slices.Equal(h.Keys[:shared], other.Keys[:shared])
+}
+
+// Holdings says which node has what of a design's stored globals. The design has been compiled to the schema s, perhaps by an earlier release.
+func Holdings(o Options, s *schema.Schema) (all []Holding, err error) {
+	production := o.production()
+	production.Vet = false
+	loaded, err := lower.Open(production)
+	if err != nil {
+		return nil, err
+	}
+	placed, err := layout.Of(loaded.Design, o.Project.Settings)
+	if err != nil {
+		return nil, err
+	}
+	for index, n := range s.Nodes {
+		for _, role := range placed.Roles {
+			for _, g := range role.Globals {
+				if role.Name != s.Roles[n.Role].Name || !s.Stores(g.Var.Short) {
+					continue
+				}
+				parts, err := partsHeld(loaded.Design, g, n.IDs)
+				if err != nil {
+					return nil, err
+				}
+				for _, keys := range parts {
+					all = append(all, Holding{g.Var.Short, keys, index})
+				}
+			}
+		}
+	}
+	return all, nil
+}
+
+// partsHeld gives the keys of each part of a global that the node of some processes alone has.
+func partsHeld(design *ir.Design, g layout.Global, ids []string) (parts [][]string, err error) {
+	switch g.Sharing {
+	case layout.Sole:
+		return [][]string{nil}, nil
+	case layout.Indexed:
+		for _, id := range ids {
+			parts = append(parts, []string{id})
+		}
+	case layout.Parted:
+		pairs, err := eval.New(design).Machine().Const(g.Var.Parts)
+		if err != nil {
+			return nil, err
+		}
+		for _, pair := range pairs.Items() {
+			var keys []string
+			for _, key := range pair.Items()[1].Items() {
+				keys = append(keys, key.String())
+			}
+			if slices.Contains(ids, pair.Items()[0].String()) {
+				parts = append(parts, keys)
+			}
+		}
+	default: // each node has a copy of its own
+	}
+	return parts, nil
+}
