@@ -29,7 +29,10 @@ One padding record would save those instructions, and needs no second write. It 
 It needs a new format, which the checkers of a cluster that is being upgraded cannot read, and recovery would need something like shadows anyway.
 
 **Cost.** One more write of 4 or 8 KiB for each flush, and one more `fdatasync`, which the ratchet does not see. A busy host submits both writes at once, and any other does them in turn.
-A start takes about four more flushes.
+A start takes about four more flushes. With the receipt, a lone write's p50 went from 1.41 to 1.76 ms, and in the two calmest runs from 1.12 to 1.73. [The figures](../docs/figures.md#the-cost-of-shadows-and-receipts) are noisy.
+Writing the shadow beside the segment, on every host, should win most of that back, and was not tried.
+
+A cluster of `tickets` went from 262fd4c to this commit, back after a kill, and forward again after another, and lost nothing.
 
 **The other files that are written in place.**
 
