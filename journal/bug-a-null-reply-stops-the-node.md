@@ -10,4 +10,8 @@
 
 **Test.** `TestADeclaredReplyHasRoomForWhatMayHaveNoValue` in `compile/build`.
 
-**Cost.** A byte in each such place. A port with declared commands or orders keeps its type as written, so such a reply still fails its step there, as does a `NULL` inside a boxed value.
+A second tester found it again where a function becomes a declared record or tuple. Each of its places now gains the absent value.
+
+**Cost.** A byte in each such place.
+
+**Not fixed.** `TestADeclaredReplyHasRoomForANullInABoxedValue` is expected to fail. Boxing every reply that a step makes of a boxed value would change the format of designs that work. A port with declared commands or orders keeps its type as written, so such a reply still fails its step there, as does a `NULL` inside a boxed value.

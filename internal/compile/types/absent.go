@@ -45,6 +45,11 @@ func (t *Type) withPartsAdmitting(u *Type) *Type {
 		for i, item := range u.Items {
 			wider.Items[i] = t.Items[i].admitting(item)
 		}
+	case (t.Kind == Record || t.Kind == Tuple) && u.isFunc():
+		// It is converted as the node runs, and any of its values may come to any place.
+		for i, item := range t.Items {
+			wider.Items[i] = item.admitting(u.Values())
+		}
 	case (t.Kind == Seq || t.Kind == Func) && u.isFunc(), (t.Kind == Set || t.Kind == Log) && u.Kind == t.Kind:
 		wider.Elem = t.Elem.admitting(u.Values())
 	default:
