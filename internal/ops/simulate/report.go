@@ -57,7 +57,8 @@ type Report struct {
 	// Rerun is the command that repeats the failing seed.
 	Rerun string `json:"rerun,omitempty"`
 
-	evaluated []string // the invariants of some seed
+	evaluated   []string // the invariants of some seed
+	leftToModel []string
 }
 
 // Failure is what was wrong with one seed.
@@ -81,6 +82,7 @@ type seedResult struct {
 	attempts     []workload.Attempt
 	surplus      workload.Surpluses
 	invariants   []string
+	leftToModel  []string // those of them that asked for what no recording holds
 	verdict      sequential.Verdict
 	dropped      string // says which request got no answer in the calm at its end
 	events, cuts int64
@@ -92,7 +94,8 @@ func (r *Report) add(seed uint64, s *seedResult) {
 	r.Seeds++
 	r.Add(s.attempts, s.verdict)
 	r.Surplus.Add(s.surplus)
-	r.evaluated = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.evaluated, s.invariants))))
+	r.evaluated = sortedSet(r.evaluated, s.invariants)
+	r.leftToModel = sortedSet(r.leftToModel, s.leftToModel)
 	if s.verdict.Unjudged > 0 {
 		r.UnjudgedSeeds = append(r.UnjudgedSeeds, seed)
 	}
@@ -121,12 +124,18 @@ func (r *Report) add(seed uint64, s *seedResult) {
 	}
 }
 
+func (r *Report) leaveToModel(invariant string) {
+	if !slices.Contains(r.Unevaluated, invariant) {
+		r.Unevaluated = append(r.Unevaluated, invariant)
+	}
+}
+
 // dropUnmetInvariants lists the invariants that no seed was held to among the unevaluated.
 func (r *Report) dropUnmetInvariants() {
 	r.Invariants = slices.DeleteFunc(r.Invariants, func(name string) bool {
-		isUnmet := r.Result != Fail && !slices.Contains(r.evaluated, name)
+		isUnmet := r.Result != Fail && (!slices.Contains(r.evaluated, name) || slices.Contains(r.leftToModel, name))
 		if isUnmet {
-			r.Unevaluated = append(r.Unevaluated, name)
+			r.leaveToModel(name)
 		}
 		return isUnmet
 	})

@@ -60,6 +60,7 @@ type batch struct {
 	*subject.Subject
 	binary  string
 	claims  subject.Claims
+	scopes  []*scope // the first is the design as it is deployed
 	cluster *deploy.Cluster
 	entered coverage.Tally
 
@@ -94,10 +95,6 @@ func Run(ctx context.Context, s *subject.Subject, o Options) (*Report, error) {
 	return b.report, err
 }
 
-func (b *batch) openSource() (*verify.Design, error) {
-	return verify.Open(b.Project.Module, len(b.Built.Schema.Nodes), b.Lib...)
-}
-
 // prepare chooses the faults and the invariants, and compiles the design.
 func (b *batch) prepare(ctx context.Context) error {
 	for _, r := range b.Built.Compiled().Layout.Resources {
@@ -110,26 +107,13 @@ func (b *batch) prepare(ctx context.Context) error {
 		return err
 	}
 	b.claims = claims
-	source, err := b.openSource()
-	if err != nil {
-		return err
-	}
 	if b.Faults == nil {
 		b.Faults = claims.Faults
 	}
 	b.report = &Report{Result: Pass, Design: b.Built.Schema.Design, Faults: map[sim.Fault]int{},
 		Reach: b.NewReach(), Invariants: slices.Clone(b.Project.Invariants)}
-	for _, name := range b.SkipInvariants {
-		if !slices.Contains(claims.Invariants, name) {
-			return fmt.Errorf("there is no invariant %q to skip; those of the checks are %v", name, claims.Invariants)
-		}
-	}
-	for _, name := range claims.Invariants {
-		if !source.Evaluable(b.Built.Schema, name) || slices.Contains(b.SkipInvariants, name) {
-			b.report.Unevaluated = append(b.report.Unevaluated, name)
-		} else if !slices.Contains(b.report.Invariants, name) {
-			b.report.Invariants = append(b.report.Invariants, name)
-		}
+	if err := b.chooseInvariants(); err != nil {
+		return err
 	}
 	plan := deploy.Plan{Groups: 1, Replicas: len(b.Built.Schema.Nodes), Layout: deploy.NodeLayout, Port: deploy.DefaultPort, Ports: len(b.Description.Ports)}
 	b.cluster, err = deploy.Place(plan)
@@ -144,7 +128,7 @@ func (b *batch) prepare(ctx context.Context) error {
 
 // work runs seeds for as long as any is left.
 func (b *batch) work(ctx context.Context) error {
-	source, err := b.openSource() // only one goroutine may use it
+	sources, err := b.openSources() // only one goroutine may use them
 	if err != nil {
 		return err
 	}
@@ -153,7 +137,7 @@ func (b *batch) work(ctx context.Context) error {
 		if !ok {
 			return nil
 		}
-		result, err := b.runSeed(ctx, source, seed)
+		result, err := b.runSeed(ctx, sources, seed)
 		err = cmp.Or(ctx.Err(), err)
 		if err != nil {
 			return err
@@ -191,7 +175,7 @@ func (b *batch) finish(seed uint64, result *seedResult) {
 }
 
 // runSeed runs one seed, and judges it. An error says that it could not be judged.
-func (b *batch) runSeed(ctx context.Context, source *verify.Design, seed uint64) (*seedResult, error) {
+func (b *batch) runSeed(ctx context.Context, sources []*verify.Design, seed uint64) (*seedResult, error) {
 	outcome, err := b.launch(ctx, seed)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return &seedResult{unjudged: fmt.Sprintf("seed %d did not end within %v; a step may never finish", seed, patience)}, nil
@@ -199,7 +183,7 @@ func (b *batch) runSeed(ctx context.Context, source *verify.Design, seed uint64)
 		return nil, err
 	}
 	result := &seedResult{faults: outcome.Faults, attempts: outcome.Attempts, surplus: outcome.Surplus}
-	if err := b.judge(ctx, source, outcome, result); err != nil {
+	if err := b.judge(ctx, sources, outcome, result); err != nil {
 		return nil, fmt.Errorf("seed %d: %w", seed, err)
 	}
 	if b.Seeds == 1 {
@@ -238,7 +222,7 @@ func (b *batch) launch(ctx context.Context, seed uint64) (*trial.Outcome, error)
 }
 
 // judge looks for the first thing that is wrong with an outcome.
-func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial.Outcome, result *seedResult) error {
+func (b *batch) judge(ctx context.Context, sources []*verify.Design, outcome *trial.Outcome, result *seedResult) error {
 	if b.Specification != nil {
 		verdict, err := b.Specification.Judge(sequential.History{Attempts: outcome.Attempts,
 			Replicas: b.cluster.Replicas, Complete: true}, 1)
@@ -263,18 +247,40 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 		host.Witness = func() []byte { return disk.Witness }
 	}
 	recording.Marks = ""
-	result.invariants = slices.DeleteFunc(slices.Clone(b.report.Invariants), func(name string) bool {
-		return !slices.Contains(b.Project.Invariants, name) && !b.claims.Covers(name, outcome.Faults)
-	})
-	options := verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), Invariants: result.invariants, SkipMacros: b.SkipMacros}
-	options.Entered = b.entered.Enter
-	checked, err := verify.Run(ctx, source, recording, options)
-	if err != nil {
-		return err
+	for i, s := range b.scopes {
+		options := verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), SkipMacros: b.SkipMacros, Revives: true}
+		for _, invariant := range s.invariants {
+			if b.claims.Covers(invariant, outcome.Faults) {
+				options.Invariants = append(options.Invariants, invariant.Name)
+			}
+		}
+		if i == 0 {
+			options.Entered = b.entered.Enter
+			options.Invariants = sortedSet(options.Invariants, b.Project.Invariants)
+		} else if len(options.Invariants) == 0 || result.failure != nil {
+			continue
+		}
+		checked, err := verify.Run(ctx, sources[i], recording, options)
+		if err != nil {
+			return err
+		}
+		result.invariants = append(result.invariants, options.Invariants...)
+		result.add(checked)
 	}
-	result.events = checked.Events
-	result.cuts = checked.Cuts
-	result.gaps = checked.Result == verify.Gaps
+	return nil
+}
+
+// add takes in one check of the seed's recording.
+func (result *seedResult) add(checked *verify.Result) {
+	result.events = max(result.events, checked.Events)
+	result.cuts = max(result.cuts, checked.Cuts)
+	for _, gap := range checked.Gaps {
+		if gap.LeftToModel != "" {
+			result.leftToModel = append(result.leftToModel, gap.LeftToModel)
+		} else if checked.Result == verify.Gaps {
+			result.gaps = true
+		}
+	}
 	result.unjudged = cmp.Or(checked.Unjudged(), result.unjudged)
 	if bad := checked.FirstBad; checked.Result == verify.Fail {
 		result.failure = &Failure{Kind: "recording", Pos: bad.Pos, Reason: strings.TrimSpace(bad.String()), FirstBad: bad}
@@ -282,7 +288,6 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 			result.failure.Kind = "invariant"
 		}
 	}
-	return nil
 }
 
 func folderOf(disk trial.Disk) fs.FS {

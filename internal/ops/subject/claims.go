@@ -3,16 +3,20 @@ package subject
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"instep/internal/checker/check"
 	"instep/internal/checker/promise"
 	"instep/internal/engine/sim"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
+	"instep/internal/model/eval"
 	"instep/internal/model/fault"
 	"instep/internal/model/layout"
+	"instep/internal/trace/verify"
 	"instep/runtime/node"
 )
 
@@ -20,15 +24,34 @@ import (
 type Claims struct {
 	// Faults has the kinds that some check allows.
 	Faults []sim.Fault
-	// Invariants names those that some check has.
-	Invariants []string
-	under      map[string][]sim.Fault // by invariant, the kinds that its checks allow
+	// Invariants has those of the checks, and their properties that say something of every state. They are sorted by name.
+	Invariants []*Invariant
+}
+
+// Invariant is a name in a configuration, and what gives it its meaning there.
+type Invariant struct {
+	Name  string
+	Scope verify.Scope
+	under []sim.Fault // the kinds that its checks allow
+}
+
+// HasScope reports whether the invariant has its meaning in a scope.
+func (i *Invariant) HasScope(s verify.Scope) bool {
+	return i.Scope.Module == s.Module && maps.Equal(i.Scope.Replaced, s.Replaced)
+}
+
+func (c *Claims) add(name string, scope verify.Scope, under []sim.Fault) {
+	if i := slices.IndexFunc(c.Invariants, func(i *Invariant) bool { return i.Name == name && i.HasScope(scope) }); i >= 0 {
+		c.Invariants[i].under = append(c.Invariants[i].under, under...)
+	} else {
+		c.Invariants = append(c.Invariants, &Invariant{name, scope, slices.Clone(under)})
+	}
 }
 
 // Covers reports whether the checks say that an invariant holds after these faults.
 // It is held to a kind that no check allows as it is to the others, since only the user can have asked for that.
-func (c Claims) Covers(invariant string, faults map[sim.Fault]int) bool {
-	return !slices.ContainsFunc(c.Faults, func(f sim.Fault) bool { return faults[f] > 0 && !slices.Contains(c.under[invariant], f) })
+func (c Claims) Covers(invariant *Invariant, faults map[sim.Fault]int) bool {
+	return !slices.ContainsFunc(c.Faults, func(f sim.Fault) bool { return faults[f] > 0 && !slices.Contains(invariant.under, f) })
 }
 
 // Claims reads the design's configurations. It runs no check.
@@ -38,30 +61,52 @@ func (s *Subject) Claims() (Claims, error) {
 		return Claims{}, err
 	}
 	allowed := s.faultsUnder(fault.Bounds{}, isPerfect)
-	var invariants []string
-	under := map[string][]sim.Fault{}
+	var claims Claims
+	checks := check.Plan(s.Project)
 	models, err := s.models()
 	if err != nil {
 		return Claims{}, err
 	}
-	for _, model := range models {
+	for i, model := range models {
 		bounds, err := fault.BoundsOf(model)
 		if err != nil {
 			return Claims{}, err
 		}
 		kinds := s.faultsUnder(bounds, isPerfect)
 		allowed = append(allowed, kinds...)
-		for _, invariant := range model.Model.Invariants {
-			invariants = append(invariants, invariant.Name)
-			under[invariant.Name] = append(under[invariant.Name], kinds...)
+		program := eval.New(model)
+		formulas := slices.Clone(model.Model.Invariants)
+		for _, p := range model.Model.Properties {
+			formulas = append(formulas, ir.Named{Name: p.Name, Expr: verify.Invariant(program, p.Expr)})
+		}
+		for _, f := range formulas {
+			if f.Expr != nil {
+				claims.add(f.Name, s.scopeOf(program, checks[i].Module, f.Expr), kinds)
+			}
 		}
 	}
-	slices.Sort(invariants)
-	return Claims{
-		Faults:     slices.DeleteFunc(slices.Clone(sim.Faults), func(f sim.Fault) bool { return !slices.Contains(allowed, f) }),
-		Invariants: slices.Compact(invariants),
-		under:      under,
-	}, nil
+	slices.SortStableFunc(claims.Invariants, func(a, b *Invariant) int { return strings.Compare(a.Name, b.Name) })
+	claims.Faults = slices.DeleteFunc(slices.Clone(sim.Faults), func(f sim.Fault) bool { return !slices.Contains(allowed, f) })
+	return claims, nil
+}
+
+// scopeOf gives what a formula of a check needs to keep its meaning in a run. A constant that the
+// configuration replaces is a bound of the model, and keeps its deployed value.
+func (s *Subject) scopeOf(model *eval.Program, module string, formula *ir.Expr) verify.Scope {
+	scope := verify.Scope{Replaced: map[string]string{}}
+	if module != s.Project.Module {
+		scope.Module = module
+	}
+	for _, o := range model.Design.Model.Overrides {
+		_, isDeployed := s.production.Constants[o.Name]
+		if o.Builtin != nil || isDeployed || len(o.Def.Params) == 0 && model.IsConstant(o.Def.Body) {
+			continue
+		}
+		if ir.Reaches(formula, func(e *ir.Expr) bool { return e.Def == o.Def }) {
+			scope.Replaced[o.Name] = o.With
+		}
+	}
+	return scope
 }
 
 // hasPerfectDetector reports whether the design's own macro for a detector never suspects a live node.

@@ -36,7 +36,7 @@ func (b Bodies) Body(v value.Value) (body string, fits bool) {
 // only the nodes' own state, and constants that have production values.
 func (d *Design) Evaluable(s *schema.Schema, formula string) bool {
 	m, err := bind(d, s)
-	if err != nil || m.addInvariants([]string{formula}) != nil {
+	if err != nil || m.addInvariants([]string{formula}) != nil || m.invariants[0].pc.isWhole {
 		return false
 	}
 	return !ir.Reaches(m.invariants[0].expr, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Body == nil })

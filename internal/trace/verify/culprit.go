@@ -18,26 +18,73 @@ type station struct {
 
 func (n *node) station() station { return station{n.events, n.state.Chain} }
 
-// broken is an invariant, and the cut at which it was found to be false.
+// broken is a stretch of a group's run in which an invariant may have become false.
 type broken struct {
-	text  string
-	nodes []*node
+	from  []station // the last good cut
+	lives lives     // the run of the design there
+	nodes []*node   // at its end
+	// spared lists the invariants that were no longer being evaluated.
+	spared []string
+	// provisional is the failure of an invariant at the end. If it is nil, the stretch ends before another failure.
+	provisional *Failure
+}
+
+func (g *group) sinceLastGood(nodes []*node) *broken {
+	b := &broken{from: make([]station, len(nodes)), lives: slices.Clone(g.goodLives), nodes: nodes}
+	copy(b.from, g.lastGood)
+	for _, text := range newCut(nodes).due() {
+		if g.cuts < g.retryAt[text] || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.hasGap(excuse(text)) }) {
+			b.spared = append(b.spared, text)
+		}
+	}
+	return b
+}
+
+// lookBeforeFailure has the events of a failed round searched, since an invariant may have broken before that failure.
+func (g *group) lookBeforeFailure() {
+	// Without a node's state, or with one that has lost events, a false invariant may be no violation.
+	isUnsure := func(n *node) bool { return !n.started || n.hasForgotten || n.atCut() != n }
+	if g.broken == nil && !slices.ContainsFunc(g.nodes, isUnsure) {
+		if g.lastGood == nil && !g.revives && g.model.isForgetful() {
+			g.goodLives = make(lives, len(g.nodes))
+		}
+		g.broken = g.sinceLastGood(g.nodes)
+	}
+}
+
+// end is the moment after which the stretch has no events: that of a failure, or of a read whose sending may not be there.
+func (b *broken) end() moment {
+	end := moment{clock: math.MaxUint64}
+	if b.provisional != nil {
+		return end
+	}
+	end.clock = b.nodes[0].group.judgedUpTo()
+	end.order = math.MaxInt64
+	for _, n := range b.nodes {
+		if f := n.failure; f != nil {
+			end = slices.MinFunc([]moment{end, {clock: f.Clock, order: f.Order}}, moment.compare)
+		}
+	}
+	return end
 }
 
 // lane is a node that is replayed event by event. It waits before each.
 type lane struct {
 	*node
-	last int64 // the number of the last event to replay
+	last int64  // the number of the last event to replay
+	end  moment // after which it replays nothing
 	next func() (struct{}, bool)
 	stop func()
 }
 
-func (l *lane) hasMore() bool { return l.events < l.last }
+func (l *lane) hasMore() bool { return l.events < l.last && l.now().compare(l.end) <= 0 }
 
 // openLane gives a lane from one station of a node to the node's present state. It gives nil if the log lacks that.
 func (r *run) openLane(ctx context.Context, present *node, from station) *lane {
 	l := &lane{node: present, last: present.events, stop: func() {}}
 	if present.station() == from {
+		l.node = new(*present)
+		l.restarts = 0
 		return l
 	}
 	p, err := listPart(&r.recording, present.host.id, present.host.part.Copy)
@@ -58,40 +105,42 @@ func (r *run) openLane(ctx context.Context, present *node, from station) *lane {
 		l.stop()
 		return nil
 	}
+	l.restarts = 0
 	return l
 }
 
 // exactEvents is for how many events the search evaluates every cut. It then takes ever longer strides.
 const exactEvents = 256
 
-// findCulprit gives the failure of the event that broke a group's invariant, or nil if the logs no longer show that.
-func (r *run) findCulprit(ctx context.Context, g *group) *Failure {
-	from := g.lastGood
-	if from == nil {
-		from = make([]station, len(g.nodes))
-	}
+// findCulprit gives the failure of the event that broke an invariant, or nil if the logs show none.
+func (r *run) findCulprit(ctx context.Context, b *broken) *Failure {
 	for {
-		f, isExact := r.narrow(ctx, g.broken, from)
+		f, isExact := r.narrow(ctx, b)
 		if f == nil || isExact {
 			return f
 		}
 	}
 }
 
-// narrow goes on from some stations to a cut at which an invariant is false. It moves them to the last good cut that
+// narrow goes on to a cut at which an invariant is false. It moves the start to the last good cut that
 // it has evaluated, and reports whether that was just before.
-func (r *run) narrow(ctx context.Context, b *broken, from []station) (_ *Failure, isExact bool) {
+func (r *run) narrow(ctx context.Context, b *broken) (_ *Failure, isExact bool) {
 	var lanes []*lane
 	var nodes []*node
 	for i, n := range b.nodes {
-		l := r.openLane(ctx, n, from[i])
+		l := r.openLane(ctx, n, b.from[i])
 		if l == nil {
 			return nil, false
 		}
 		defer l.stop()
+		l.end = b.end()
+		if b.provisional == nil && n.failure != nil {
+			l.last = min(l.last, n.failure.Event-1)
+		}
 		lanes = append(lanes, l)
 		nodes = append(nodes, l.node)
 	}
+	current := slices.Clone(b.lives)
 	for count, good := 1, 0; ; count++ {
 		l := firstInTurn(lanes)
 		if l == nil {
@@ -103,17 +152,21 @@ func (r *run) narrow(ctx context.Context, b *broken, from []station) (_ *Failure
 		if l.events == before || l.failure != nil {
 			return nil, false
 		}
+		if current != nil && (len(current.stragglers(nodes)) == 0 || current.haveMet(nodes)) {
+			current = livesOf(nodes)
+		}
 		if count <= good+good/exactEvents && slices.ContainsFunc(lanes, (*lane).hasMore) {
 			continue
 		}
-		if f := b.testAfter(nodes, l.node); f != nil {
+		if f := b.testAfter(nodes, current, l.node); f != nil {
 			f.Clock = at.clock
 			f.Order = at.order
 			return f, count == good+1
 		}
 		good = count
+		b.lives = current.from(nodes)
 		for i, n := range nodes {
-			from[i] = n.station()
+			b.from[i] = n.station()
 		}
 	}
 }
@@ -128,30 +181,32 @@ func firstInTurn(lanes []*lane) (first *lane) {
 	return first
 }
 
-// testAfter gives the failure of a node's last event, if the invariant is false after it.
-func (b *broken) testAfter(nodes []*node, moved *node) *Failure {
+// testAfter gives the failure of a node's last event, if an invariant is false after it.
+func (b *broken) testAfter(nodes []*node, current lives, moved *node) *Failure {
 	for _, n := range nodes {
 		n.state.PutDeferred()
 	}
 	c := newCut(nodes)
 	defer c.close()
-	if !slices.Contains(c.due(), b.text) {
-		return nil
-	}
-	if found := c.test(b.text); found != nil && c.isViolation(found) {
-		return c.failure(found, moved)
+	for _, text := range c.due() {
+		if slices.Contains(b.spared, text) {
+			continue
+		}
+		if found := c.test(text); found != nil && c.isViolation(found) && !current.holdsInNextRun(nodes, text) {
+			return c.failure(found, moved)
+		}
 	}
 	return nil
 }
 
-// blame moves the failure of an invariant to the event that broke it.
+// blame moves the first failure to the event that broke an invariant, if one did.
 func (r *run) blame(ctx context.Context, result *Result) {
 	for _, g := range r.groups {
 		if g.broken == nil {
 			continue
 		}
-		f := r.findCulprit(context.WithoutCancel(ctx), g)
-		if f != nil && result.FirstBad == g.mover.failure {
+		f := r.findCulprit(context.WithoutCancel(ctx), g.broken)
+		if f != nil && result.FirstBad == g.broken.provisional {
 			result.FirstBad = f
 		}
 		result.FirstBad = earlier(result.FirstBad, f)

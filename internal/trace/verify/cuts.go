@@ -108,7 +108,7 @@ func (c *cut) test(text string) (found *breach) {
 // isViolation reports whether a breach shows that the run is wrong. Otherwise the invariant could not be judged.
 func (c *cut) isViolation(b *breach) bool {
 	failure, ok := errors.AsType[*eval.Error](b.cause)
-	return b.cause == nil || ok && len(c.versions) == 1 && !failure.Limit && !failure.Overflow
+	return !b.needsModel() && (b.cause == nil || ok && len(c.versions) == 1 && !failure.Limit && !failure.Overflow)
 }
 
 // failure lays a violation on a node's last event.
@@ -183,8 +183,11 @@ func (g *group) consistentCut() (nodes []*node, laggard *node) {
 
 // checkInvariants evaluates the invariants at the cut that ends a round, if that is new.
 func (g *group) checkInvariants() {
-	hasFailed := func(n *node) bool { return n.failure != nil || n.err != nil }
-	if !g.model.lineage.hasInvariants() || slices.ContainsFunc(g.nodes, hasFailed) {
+	if !g.model.lineage.hasInvariants() || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.err != nil }) {
+		return
+	}
+	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.failure != nil }) {
+		g.lookBeforeFailure()
 		return
 	}
 	g.owe()
@@ -199,7 +202,7 @@ func (g *group) checkInvariants() {
 		g.leaveOut(laggard)
 		return
 	}
-	if g.mover == nil {
+	if g.mover == nil || !g.followLives(nodes) {
 		return
 	}
 	c := newCut(nodes)
@@ -212,6 +215,7 @@ func (g *group) checkInvariants() {
 	}
 	g.mover = nil
 	g.settle()
+	g.goodLives = g.lives.from(nodes)
 	g.lastGood = g.lastGood[:0]
 	for _, n := range nodes {
 		g.lastGood = append(g.lastGood, n.station())
@@ -229,7 +233,7 @@ func (g *group) admits(c *cut, text string) bool {
 		g.passOverLimit(b)
 		return true
 	}
-	if g.excusesBreach(text) {
+	if g.doubts(c, b) || g.excusesBreach(text) {
 		return true
 	}
 	if at := slices.IndexFunc(c.nodes, func(n *node) bool { return !n.started }); at >= 0 {
@@ -241,14 +245,19 @@ func (g *group) admits(c *cut, text string) bool {
 		g.mover = g.nodes[at]
 	}
 	g.mover.failure = c.failure(b, g.mover)
-	g.broken = &broken{text, c.nodes}
+	g.broken = g.sinceLastGood(c.nodes)
+	g.broken.provisional = g.mover.failure
 	return false
+}
+
+func excuse(text string) string {
+	return invariantName(text) + " is false, after half of the group or more had lost events"
 }
 
 // excusesBreach reports whether an invariant became false as a node came back without flushed events, after half of
 // the group or more had lost some. No design can promise much after that, so it is a gap.
 func (g *group) excusesBreach(text string) bool {
-	reason := fmt.Sprintf("the invariant %s is false, after half of the group or more had lost events", text)
+	reason := excuse(text)
 	losers := 0
 	isRecent := false
 	for _, n := range g.nodes {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -25,11 +26,17 @@ type Design struct {
 	Settings project.Settings
 	loaded   *lower.Loaded
 	path     string
+	// takesProperties says that a temporal formula stands for its Invariant.
+	takesProperties bool
 }
 
 // Open loads the design at path, a folder or a .tla file, for groups of this many
 // nodes. lib has more folders to search for modules.
 func Open(path string, replicas int, lib ...string) (*Design, error) {
+	return open(path, replicas, Scope{}, lib)
+}
+
+func open(path string, replicas int, scope Scope, lib []string) (*Design, error) {
 	p, err := project.Open(path)
 	if err != nil {
 		return nil, err
@@ -39,6 +46,11 @@ func Open(path string, replicas int, lib ...string) (*Design, error) {
 		return nil, err
 	}
 	production := p.Production(lib)
+	maps.Copy(production.Constants, scope.Replaced)
+	if scope.Module != "" {
+		production.Module = scope.Module
+		production.Lib = append(slices.Clip(lib), p.Dir)
+	}
 	if p.Replicas != "" {
 		production.Constants[p.Replicas] = strconv.Itoa(replicas)
 	}
@@ -46,7 +58,7 @@ func Open(path string, replicas int, lib ...string) (*Design, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Design{p.Settings, loaded, absolute}, nil
+	return &Design{Settings: p.Settings, loaded: loaded, path: absolute}, nil
 }
 
 // Sources is the files that the design was read from.

@@ -17,6 +17,7 @@ type invariant struct {
 	text string
 	expr *ir.Expr
 	vars []*ir.Var
+	pc   pcUse
 	// sparesMixtures says that it asks InMixedModel, so that it may be false while several versions run.
 	sparesMixtures bool
 }
@@ -104,13 +105,16 @@ func (m *model) addInvariants(texts []string) error {
 		if err != nil {
 			return err
 		}
+		if m.design.takesProperties {
+			e = cmp.Or(Invariant(m.program.Program, e), e)
+		}
 		if m.program.Level(eval.Term{Expr: e}) > eval.StateLevel {
 			return diag.Errorf(e.Pos, "%s is not a formula about one state", text)
 		}
 		if ir.ReachesOp(e, ir.OpTLCGet, ir.OpTLCSet) {
 			return diag.Errorf(e.Pos, "the invariant %s uses TLCGet or TLCSet, which mean nothing in a recording", text)
 		}
-		inv := invariant{text: text, expr: e}
+		inv := invariant{text: text, expr: e, pc: m.pcUseOf(e)}
 		inv.sparesMixtures = ir.Reaches(e, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Name == "InMixedModel" })
 		for _, v := range ir.Mentions(e) {
 			// Cutting steps copies the design, and keeps each variable's index.

@@ -18,6 +18,8 @@ type keptMacros struct {
 	// IsWhole says that a resource which is not listed has never been used.
 	IsWhole bool       `json:"is_whole,omitempty"`
 	Pasts   [][]int64  `json:"pasts,omitempty"`
+	Nonces  []uint64   `json:"nonces,omitempty"`
+	Since   [][]int64  `json:"since,omitempty"`
 	Boxes   []keptBox  `json:"boxes,omitempty"`
 	Cells   []keptCell `json:"cells,omitempty"`
 }
@@ -35,7 +37,10 @@ type keptStates struct {
 type keptBox struct {
 	stream // whose sender is the box's own node
 	keptStates
-	Sends []keptSend `json:"sends,omitempty"`
+	Sends     []keptSend `json:"sends,omitempty"`
+	Reader    uint64     `json:"reader,omitempty"`
+	LastGiven []int64    `json:"last_given,omitempty"`
+	IsStale   []bool     `json:"is_stale,omitempty"`
 }
 
 type keptCell struct {
@@ -45,13 +50,15 @@ type keptCell struct {
 
 // keptSend is an access whose message has not been read.
 type keptSend struct {
-	IsGiven bool      `json:"is_given,omitempty"`
-	Sender  int       `json:"sender"`
-	Lane    wire.Lane `json:"lane,omitempty"`
-	Nonce   uint64    `json:"nonce"`
-	Seq     uint64    `json:"seq"`
-	Event   int64     `json:"event"`
-	Past    []int64   `json:"past"`
+	IsGiven     bool      `json:"is_given,omitempty"`
+	Sender      int       `json:"sender"`
+	Lane        wire.Lane `json:"lane,omitempty"`
+	Nonce       uint64    `json:"nonce"`
+	Seq         uint64    `json:"seq"`
+	Event       int64     `json:"event"`
+	Past        []int64   `json:"past"`
+	Since       []int64   `json:"since,omitempty"`
+	IsFirstLife bool      `json:"is_first_life,omitempty"`
 	// The rest is set if the link's macros are executed.
 	Version string `json:"version,omitempty"`
 	Process string `json:"process,omitempty"`
@@ -143,14 +150,19 @@ func (g *group) keptMacros() (kept *keptMacros) {
 }
 
 func (g *group) keepIn(kept *keptMacros) {
-	for _, past := range g.macros.pasts {
+	kept.Nonces = slices.Clone(g.macros.nonces)
+	for i, past := range g.macros.pasts {
 		kept.Pasts = append(kept.Pasts, slices.Clone(past))
+		kept.Since = append(kept.Since, slices.Clone(g.macros.since[i]))
 	}
 	for key, c := range g.cells {
 		kept.Cells = append(kept.Cells, keptCell{key, c.kept()})
 	}
 	for to, box := range g.macros.boxes {
 		k := keptBox{stream: g.nodes[0].streamOf(g.model.sharedStream(to.resource, to.node, 0)), keptStates: box.kept()}
+		k.Reader = box.reader
+		k.LastGiven = slices.Clone(box.lastGiven)
+		k.IsStale = slices.Clone(box.isStale)
 		sends := slices.Concat(box.given, slices.Concat(box.waiting...))
 		if box.gaveUp || len(sends) > maxKept {
 			k.IsUnknown = true
@@ -158,6 +170,8 @@ func (g *group) keepIn(kept *keptMacros) {
 		}
 		for i, a := range sends {
 			s := keptSend{IsGiven: i < len(box.given), Sender: a.sender, Lane: a.lane, Nonce: a.nonce, Seq: a.seq, Event: a.at.event, Past: a.past}
+			s.Since = a.since
+			s.IsFirstLife = a.isFirstLife
 			if a.site != nil {
 				s.Version = a.site.model.schema.Hash
 				s.Process = a.site.process.Name
@@ -174,9 +188,10 @@ func (g *group) keepIn(kept *keptMacros) {
 // startMacros gives the macros their first states. A follower takes those in the marks, and so does any other check
 // that lacks the run's beginning. It then passes over the accesses that the marks vouch for.
 func (g *group) startMacros() {
-	g.macros = &macros{boxes: map[mailbox]*modelBox{}}
+	g.macros = &macros{boxes: map[mailbox]*modelBox{}, nonces: make([]uint64, len(g.nodes))}
 	for range g.nodes {
 		g.macros.pasts = append(g.macros.pasts, make([]int64, len(g.nodes)))
+		g.macros.since = append(g.macros.since, make([]int64, len(g.nodes)))
 	}
 	kept := g.markedMacros()
 	if kept == nil || g.hasSkipped() || !g.nodes[0].host.follows && !g.isLate() {
@@ -186,6 +201,10 @@ func (g *group) startMacros() {
 	g.macros.isWhole = kept.IsWhole
 	for i, past := range kept.Pasts[:min(len(kept.Pasts), len(g.nodes))] {
 		copy(g.macros.pasts[i], past)
+	}
+	copy(g.macros.nonces, kept.Nonces)
+	for i, since := range kept.Since[:min(len(kept.Since), len(g.nodes))] {
+		copy(g.macros.since[i], since)
 	}
 	for _, k := range kept.Cells {
 		g.cells[k.cellKey] = new(new(unpacker).candidates(k.keptStates))
@@ -199,7 +218,10 @@ func (g *group) startMacros() {
 
 func (g *group) restoreBox(k keptBox) *modelBox {
 	var u unpacker
-	box := &modelBox{waiting: make([][]*access, len(g.nodes))}
+	box := newBox(len(g.nodes))
+	box.reader = k.Reader
+	copy(box.lastGiven, k.LastGiven)
+	copy(box.isStale, k.IsStale)
 	for _, s := range k.Sends {
 		if u.hasFailed = u.hasFailed || s.Sender < 0 || s.Sender >= len(g.nodes) || len(s.Past) != len(g.nodes); u.hasFailed {
 			break
@@ -207,7 +229,9 @@ func (g *group) restoreBox(k keptBox) *modelBox {
 		a := &access{
 			path: path{sender: s.Sender, lane: s.Lane}, position: position{s.Nonce, s.Seq}, node: g.nodes[s.Sender],
 			at: moment{event: s.Event}, past: s.Past, site: g.siteOf(s), index: u.value(s.Index), message: u.value(s.Message),
+			since: make([]int64, len(g.nodes)), isFirstLife: s.IsFirstLife,
 		}
+		copy(a.since, s.Since)
 		if s.IsGiven {
 			box.given = append(box.given, a)
 		} else {

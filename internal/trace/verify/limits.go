@@ -35,6 +35,10 @@ func (n *node) unauditedGaps() (gaps []Gap) {
 // passOverLimit notes the gap of an invariant that could not be judged at a cut. No node computes an
 // invariant, so an overflow in one is a limit too. Reaching a limit is slow, so the tries become ever rarer.
 func (g *group) passOverLimit(b *breach) {
+	if b.needsModel() {
+		g.passOverModel(b)
+		return
+	}
 	limit, ok := errors.AsType[*eval.Error](b.cause)
 	if !ok || !limit.Limit && !limit.Overflow {
 		reason := invariantName(b.text) + " could not be evaluated on another version of the design"

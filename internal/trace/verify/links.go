@@ -29,6 +29,7 @@ type boot struct {
 	number   int
 	nonce    uint64
 	model    *model
+	isFirst  bool        // it is known to be the first on its disk
 	state    value.Value // None if the replay began after the boot
 	outboxes []outbox    // by resource, receiver and lane
 	// before and lost are the gaps that took its first and its last events, if any.
@@ -95,6 +96,8 @@ func (m *model) sharedStream(resource, peer int, lane wire.Lane) int {
 
 // beginBoot begins a life of the node. One that is only repeated is kept apart, so that layer 2 does not see it.
 func (n *node) beginBoot(nonce uint64, state value.Value) {
+	n.nonce = nonce
+	n.bootedAt = n.item.clock
 	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, model: n.model, state: state, outboxes: make([]outbox, len(n.inboxes))}
 	if !n.repeating {
 		n.boots = append(n.boots, n.boot)
@@ -224,7 +227,13 @@ type group struct {
 	retryAt  map[string]int64 // by invariant: the next cut at which it is evaluated, after it has reached a limit
 	mover    *node            // whose event is the last since a cut was evaluated, or nil
 	lastGood []station        // the nodes at that cut
-	broken   *broken          // the invariant that has failed, if one has
+	broken   *broken          // where to look for the event that broke an invariant, after a failure
+
+	// lives is the run of the design that the last cut was in. It is nil unless the nodes keep nothing on disk.
+	lives     lives
+	goodLives lives // the same for lastGood, but counted from there; nil after a revival
+	doubt     *doubt
+	revives   bool // as in Options
 
 	debt, overdue debt // the present one, and one that the round's cut was too late for
 	isWrittenOff  bool // the present one is a gap, so the marks may go past it
@@ -235,7 +244,7 @@ func newGroups(m *model, recording *Recording, opts *Options) []*group {
 	groups := make([]*group, recording.Groups)
 	for id := range groups {
 		groups[id] = &group{
-			id: id, model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas),
+			id: id, model: m, revives: opts.Revives, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas),
 			cells: map[cellKey]*candidates{}, runners: map[*model]*eval.Machine{}, compiled: map[placed]*eval.Macro{},
 		}
 	}

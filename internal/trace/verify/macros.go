@@ -83,10 +83,13 @@ type path struct {
 type access struct {
 	path
 	position
-	read      bool
-	node      *node
-	at        moment
-	isVouched bool // an earlier check has judged it
+	read        bool
+	node        *node
+	at          moment
+	isVouched   bool   // an earlier check has judged it
+	life        uint64 // the nonce of its own node's boot
+	isFirstLife bool
+	since       []int64 // of a send: as in macros
 	// The rest is set if this link's macros are executed.
 	site           *site
 	index, message value.Value
@@ -105,7 +108,9 @@ type site struct {
 func (n *node) noteAccess(p path, at position, isRead bool) {
 	if len(n.model.executed) > 0 {
 		p.to.resource = n.model.streams[p.to.resource]
-		n.accesses = append(n.accesses, access{path: p, position: at, read: isRead, node: n, at: n.now(), isVouched: n.isVouched()})
+		n.accesses = append(n.accesses, access{
+			path: p, position: at, read: isRead, node: n, at: n.now(), isVouched: n.isVouched(), life: n.boot.nonce, isFirstLife: n.boot.isFirst,
+		})
 	}
 }
 
@@ -139,6 +144,9 @@ type macros struct {
 	pasts   [][]int64             // each node's vector clock
 	boxes   map[mailbox]*modelBox // whose resources are those of lineage.links
 	isWhole bool                  // they come from marks that list each resource which has been used
+	nonces  []uint64              // of the life that made each node's last access
+	// since has, for that life and each node, the first access of the latest life that it has heard of, or 0.
+	since [][]int64
 }
 
 // placed is a statement in one node of a group.
@@ -158,6 +166,10 @@ type candidates struct {
 	isUnknown bool // the marks lack its state
 }
 
+func startingAt(start value.Value, version string) candidates {
+	return candidates{states: []value.Value{start}, start: start, version: version}
+}
+
 // begin gets some candidates ready for an access, and reports whether their states are known.
 // Those that are back at their start begin anew, in the access's version.
 func (g *group) begin(c *candidates, a *access) bool {
@@ -168,7 +180,7 @@ func (g *group) begin(c *candidates, a *access) bool {
 		return false
 	case c.states == nil || isBack:
 		start, ok := initialOf(a)
-		*c = candidates{states: []value.Value{start}, start: start, version: version}
+		*c = startingAt(start, version)
 		return ok
 	}
 	c.isMixed = c.isMixed || c.version != version
@@ -190,6 +202,14 @@ type modelBox struct {
 	candidates
 	waiting [][]*access // by sender: the sends that the model has not been given, in order
 	given   []*access   // those that it has, and that have not been read
+
+	reader    uint64  // the nonce of the life that last read it
+	lastGiven []int64 // by sender: the event of the last send that the model was given
+	isStale   []bool  // by sender: its waiting sends may be of an earlier run
+}
+
+func newBox(nodes int) *modelBox {
+	return &modelBox{waiting: make([][]*access, nodes), lastGiven: make([]int64, nodes), isStale: make([]bool, nodes)}
 }
 
 // checkMacros goes through the accesses up to a clock in a causal order. The later ones wait for their turn.
@@ -211,14 +231,16 @@ func (g *group) checkMacros(upTo uint64) {
 		box := g.macros.boxes[a.to]
 		past := g.macros.pasts[a.node.index]
 		if box == nil {
-			box = &modelBox{waiting: make([][]*access, len(g.nodes))}
+			box = newBox(len(g.nodes))
 			g.macros.boxes[a.to] = box
 		}
 		past[a.node.index] = a.at.event
+		since := g.macros.noteLife(a)
 		if a.read && !g.receive(box, a, past) {
 			return
 		}
 		if !a.read && !box.gaveUp {
+			a.since = slices.Clone(since)
 			a.past, box.waiting[a.sender] = slices.Clone(past), append(box.waiting[a.sender], a)
 			if len(box.waiting[a.sender]) > maxUnread {
 				box.waiting[a.sender] = box.waiting[a.sender][1:]
@@ -254,14 +276,21 @@ func (g *group) receive(box *modelBox, read *access, past []int64) bool {
 	if i := slices.IndexFunc(box.given, isSent); i >= 0 {
 		sent = box.given[i]
 		box.given = slices.Delete(box.given, i, i+1)
+		box.reader = read.life
 	} else if i := slices.IndexFunc(box.waiting[read.sender], isSent); i >= 0 {
 		sent = box.waiting[read.sender][i]
+		box.beginRun(read, sent)
+		box.dropStale(sent)
 		for sender, waiting := range box.waiting {
-			k := i + 1
-			if sender != read.sender {
-				for k = 0; k < len(waiting) && waiting[k].at.event <= sent.past[sender]; {
-					k++
-				}
+			k := 0
+			if sender == read.sender {
+				k = slices.Index(waiting, sent) + 1
+			}
+			for sender != read.sender && !box.isStale[sender] && k < len(waiting) && waiting[k].at.event <= sent.past[sender] {
+				k++
+			}
+			if k > 0 {
+				box.lastGiven[sender] = waiting[k-1].at.event
 			}
 			due = append(due, waiting[:k])
 			box.waiting[sender] = waiting[k:]
@@ -275,6 +304,9 @@ func (g *group) receive(box *modelBox, read *access, past []int64) bool {
 	}
 	for i, event := range sent.past {
 		past[i] = max(past[i], event)
+		if since := g.macros.since[read.node.index]; i != read.node.index {
+			since[i] = max(since[i], sent.since[i])
+		}
 	}
 	return read.site == nil || g.execute(box, due, read)
 }

@@ -35,6 +35,9 @@ type node struct {
 	tracer     *tracer
 	events     int64 // the number of the last one, counted over the whole log
 
+	nonce    uint64 // of its last boot
+	bootedAt uint64 // the clock of that
+
 	origin
 	life
 	losses
@@ -324,6 +327,7 @@ func (n *node) restart(e record.Event) {
 	n.forgetBoot()
 	n.ports.whole = true
 	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))
+	n.boot.isFirst = n.events == 1
 }
 
 // forgetBoot drops what the replay knows of the node's last life, beside its variables.

@@ -83,6 +83,8 @@ type Gap struct {
 	Unwatched bool `json:"unwatched,omitempty"`
 	// Unjudged says that the events were replayed, but not held against an invariant or a macro.
 	Unjudged bool `json:"unjudged,omitempty"`
+	// LeftToModel is that invariant, if it needs something that only the model has.
+	LeftToModel string `json:"left_to_model,omitempty"`
 	// Acknowledged says that an operator has had the check go past a failure here.
 	Acknowledged bool `json:"acknowledged,omitempty"`
 	// Abandoned says that a follower gave up waiting for the host, which may still have the events.

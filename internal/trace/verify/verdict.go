@@ -26,6 +26,7 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 		g.checkMacros(g.judgedUpTo())
 		if !failed {
 			g.checkInvariants()
+			g.concludeDoubt()
 			g.writeOff(g.overdue)
 			g.writeOff(g.debt)
 		}

@@ -43,6 +43,8 @@ type Options struct {
 	SkipMacros bool
 	// Losses, unless nil, lists the hosts that lost power or a disk. A gap on any other is a failure.
 	Losses []int
+	// Revives says that nodes which keep nothing on disk restart among the others, so that every cut is a state of the design.
+	Revives bool
 	// Redact leaves recorded values out of the result.
 	Redact bool
 	// Entered, if set, is told of each step and each branch of a statement that the replay enters, at least once.
