@@ -3,6 +3,11 @@
 Each entry records one decision: the problem, the options that were tried with their figures, and the choice.
 An entry is as of the time when it was written. [The manual](../README.md#documentation) describes the product as it is.
 
+## Bugs
+
+- [Each bug since 262fd4c, with its cause and its fix](bugs.md)
+- [The manual's exceptions, and where its pages disagreed](exceptions.md)
+
 ## The language and its meaning
 
 - [The front end supplies the translation's names without translating](front-end.md)
@@ -164,6 +169,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Checking answers from outside](checking-answers.md)
 - [Checking a release from outside](release-checks.md)
 - [Tests that failed once](test-stability.md)
+- [Tests that had been eased, or never ran](eased-tests.md)
 - [Counting what an operation costs](ratchet.md)
 
 ## Measurements

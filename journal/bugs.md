@@ -1,0 +1,277 @@
+# Bugs
+
+Each entry says who found a bug, how it showed, what caused it, how it was fixed, and which test shows it.
+
+## Open, wholly or in part
+
+- [With their defaults, go-redis and ioredis apply increments twice in a failover](bug-failover-doubles-increments.md)
+- [A rolling restart doubled increments of redis-py's asyncio client](bug-restart-doubles-async-redis-py-writes.md)
+- [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
+- [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
+- [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
+- [A reply of `NULL` on a typed port stopped the node](bug-a-null-reply-stops-the-node.md)
+
+## Fixed
+
+- [From a copy of the folder, the tools called every running host down](bug-a-backup-from-a-copied-folder-finds-no-hosts.md)
+- [A bag of equal messages ignored its capacity](bug-a-bag-ignores-its-capacity.md)
+- [A block over 1 GiB was flushed, and recovery would not read it](bug-a-block-is-written-that-cannot-be-read.md)
+- [Two right broadcasts were refused](bug-a-broadcast-over-another-domain-is-refused.md)
+- [A bag's operator with a cap was compiled as a plain addition](bug-a-capped-bag-is-compiled-without-its-cap.md)
+- [One wrong declaration stopped a group for good](bug-a-changed-command-stops-a-group-for-good.md)
+- [`build` accepted uses of a channel that the runtime dropped](bug-a-channel-drops-writes-that-it-cannot-carry.md)
+- [The gate passed a design whose check replaced a literal](bug-a-check-with-another-literal-passes-the-gate.md)
+- [A clock that had been fast kept a disk full](bug-a-clock-that-was-fast-keeps-a-disk-full.md)
+- [A comment in a deployed design stopped `verify` and a checked `upgrade`](bug-a-comment-locks-out-a-released-cluster.md)
+- [A partition during a rolling upgrade failed a right run](bug-a-cut-during-an-upgrade-fails-a-right-run.md)
+- [A silent name server stopped a host's loop, and made `status` call all nodes unreachable](bug-a-dead-name-server-stops-a-hosts-loop.md)
+- [`check` crashed on a module with its own `DiskWrite`](bug-a-definition-named-diskwrite-crashes-check.md)
+- [A command that wrote a derived key tore backups](bug-a-derived-key-tears-a-backup.md)
+- [A `@durable` comment that belonged to no declaration was ignored](bug-a-detached-durable-mark-is-ignored.md)
+- [Messages for a process that was done blocked the others of its node](bug-a-done-thread-blocks-its-senders.md)
+- [After a fast clock, `verify` did not wait for the checkers](bug-a-fast-clock-makes-verify-pass-unchecked-events.md)
+- [One start with a fast clock stopped the checker, and everything passed](bug-a-fast-clock-turns-fail-into-pass.md)
+- [A first upgrade from an earlier release that a host refused could be neither finished nor undone](bug-a-first-upgrade-that-a-host-refuses-jams.md)
+- [`down` and `up` failed a right design that keeps nothing on disk](bug-a-full-restart-fails-the-run.md)
+- [A node whose snapshot was given up kept its group from electing](bug-a-hollow-node-blocks-an-election.md)
+- [A plain design's read of another node's part passed as no read](bug-a-key-changes-under-a-name.md)
+- [An embedded request changed its fields if a string in it contained "null"](bug-a-key-that-contains-null-changes-an-embedded-request.md)
+- [A lost log of which a keeper had only heard was forgotten](bug-a-log-that-was-only-heard-of-is-forgotten.md)
+- [Losing the next authority's key blocked rotation for good](bug-a-lost-new-key-ends-all-rotation.md)
+- [A module named `Aux` could not be built](bug-a-module-named-aux-cannot-be-built.md)
+- [A failed lookup made hosts report every slot as failed](bug-a-name-server-fault-reports-all-slots-failed.md)
+- [`check` and `verify` could not follow a `with` that names an infinite set](bug-a-named-infinite-set-is-never-verified.md)
+- [A nil slice stopped an embedded node](bug-a-nil-slice-stops-an-embedded-node.md)
+- [`build` accepted a node that answers a client of another node of its role](bug-a-node-answers-another-nodes-client.md)
+- [A password that was not UTF-8 was changed in silence](bug-a-password-that-is-not-utf8-is-changed.md)
+- [`period = "0s"` meant one second](bug-a-period-of-zero-is-a-second.md)
+- [One standard port let `split` pass a design whose clients use a channel](bug-a-ping-port-hides-a-channels-split.md)
+- [The first rolling upgrade from the last release failed a right run](bug-a-plain-upgrade-fails-a-right-run.md)
+- [A power cut erased a failure](bug-a-power-cut-turns-fail-into-pass.md)
+- [A quote in a reply hid a changed fee, and the replicas ended with different balances](bug-a-quote-hides-a-changed-fee.md)
+- [A machine's restart revived a node that keeps nothing on disk](bug-a-reboot-revives-a-forgetful-node.md)
+- [A migration made by an earlier release could not be reversed if it came with a new variable](bug-a-released-migration-cannot-be-reversed.md)
+- [Hosts whose folder was renamed wrote into the cluster that took its name](bug-a-renamed-folder-loses-writes.md)
+- [A reversal that was run again ended on the later design](bug-a-repeated-reversal-goes-forward.md)
+- [Two tries of a rotation left two passwords](bug-a-repeated-rotation-leaves-two-passwords.md)
+- [A replaced machine's disk kept its power](bug-a-replaced-disk-keeps-the-secret.md)
+- [A replaced host's log no longer said that it was replaced](bug-a-replaced-host-was-not-told-so.md)
+- [A restart lost an output's values, though `check` proved that no fault does](bug-a-restart-empties-an-output.md)
+- [An upgrade could not mend a group that a committed entry had stopped](bug-a-rolling-upgrade-cannot-mend-a-stopped-group.md)
+- [`simulate`, `chaos` and `judge` passed a wrong second reply](bug-a-second-reply-is-never-judged.md)
+- [A second `app.Start` in one process got past the host's lock, and released it](bug-a-second-start-in-one-process-takes-the-lock.md)
+- [A slow clock gave a well host a lost tail](bug-a-slow-clock-gives-a-well-host-a-lost-tail.md)
+- [`down` said that a stopped cluster still ran, if another cluster had its ports](bug-a-stopped-released-cluster-is-said-to-run.md)
+- [A stray `cluster.toml` in a parent folder took root's files](bug-a-stray-cluster-file-takes-roots-files.md)
+- [`TestFollowGoesOnAfterADiskIsReplaced` failed on a busy machine](bug-a-test-copied-a-checkpoint-before-its-log.md)
+- [A disk that garbled the page being written lost earlier, acknowledged writes](bug-a-torn-page-takes-acknowledged-writes.md)
+- [`check` asked for a line that the configuration had](bug-a-translation-alone-is-refused.md)
+- [One error of a resource's `Write` dropped the writes of 997 other steps](bug-a-write-error-drops-committed-writes.md)
+- [After an abandoned restore, `status` and the alerts said that all was well](bug-abandoned-restore-looks-well.md)
+- [An accumulator escaped the limit of a recursion](bug-accumulator-passes-the-recursion-limit.md)
+- [`acknowledge` turned a failure into a clean pass](bug-acknowledge-turns-fail-into-pass.md)
+- [An invariant that was added to a running cluster's design was never checked](bug-added-invariant-is-never-checked.md)
+- [A specification's `\[\]P` was ignored for safety](bug-always-in-a-spec-is-ignored-for-safety.md)
+- [`acknowledge` exited with 0, and the verdict stayed `fail`](bug-an-acknowledgement-is-undone.md)
+- [A command that a user added kept a snapshot from ending](bug-an-added-command-stalls-a-snapshot.md)
+- [`defaultInitValue` in an `Any` was a string, and not `null`](bug-an-any-reply-has-no-null.md)
+- [`app.Start` revived a node that keeps nothing on disk](bug-an-embedded-forgetful-node-is-revived.md)
+- [A design with an embedded node could not undo a migration](bug-an-embedded-migration-has-no-way-back.md)
+- [An embedded node changed a Go string that was not UTF-8](bug-an-embedded-string-is-changed.md)
+- [A signal during `fallocate` or `statfs` stopped the host](bug-an-interrupted-fallocate-stops-the-host.md)
+- [After a reboot, an old copy of a data folder was accepted](bug-an-old-disk-after-a-reboot-repeats-tickets.md)
+- [After a restore, an earlier ticket was called unissued](bug-an-old-ticket-is-called-unissued.md)
+- [A `request` that left out a `Str` field was refused](bug-an-omitted-str-field-is-refused.md)
+- [Whoever overheard one order could give any](bug-an-overheard-order-gives-any-order.md)
+- [The gate missed a replaced operator behind another variable's initial value](bug-an-override-behind-an-initial-value-is-missed.md)
+- [A message that was added to a mailbox with `to` in an unusual way was never sent](bug-an-unrecognised-send-stays-at-home.md)
+- [A node went on where its design fails in a condition](bug-an-unused-condition-is-not-evaluated.md)
+- [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
+- [Any client could stop an empty group](bug-any-client-can-claim-a-group.md)
+- [An ASKING for another connection's ASK let a write pass a redirected one](bug-asking-passes-a-redirected-write.md)
+- [`@` in a simultaneous assignment minted money](bug-at-in-simultaneous-assignment.md)
+- [`backup` exited with 2 after it had replaced the file](bug-backup-exits-2-after-replacing.md)
+- [`backup` read a group of another cluster](bug-backup-reads-another-cluster.md)
+- [A backup in euros was restored as cents](bug-backup-records-no-migrations.md)
+- [A backup that could not be restored replaced a good one](bug-backup-that-cannot-be-restored.md)
+- [`backup` failed at a machine that had missed a rotation](bug-backup-uses-an-unconfirmed-password.md)
+- [Another build deleted a binary while its checks ran](bug-binary-is-pruned-during-the-gate.md)
+- [`build` exited with 1 for splits that were not judged](bug-build-calls-an-unjudged-split-a-violation.md)
+- [A busy port for peers cost a host its founding](bug-busy-peer-port-spends-the-founding.md)
+- [A change of design accepted an old disk that a plain start refuses](bug-changed-design-skips-old-disk-refusal.md)
+- [A message that changed across a checker's restart was only a gap](bug-changed-message-is-only-a-gap.md)
+- [The `verify` command that `chaos` printed lacked `--dir`](bug-chaos-prints-a-command-that-does-not-run.md)
+- [A check in a subfolder was not kept, so no upgrade from its design could be reversed](bug-check-in-a-subfolder-blocks-the-reversal.md)
+- [`check` took an algorithm from the notes after a module](bug-check-takes-an-algorithm-outside-the-module.md)
+- [A checked reversal lost money](bug-checked-reversal-loses-money.md)
+- [With the lock files deleted, `down` stopped nothing and `up` rewrote live logs](bug-cleaned-lock-files-wreck-live-logs.md)
+- [After a reboot, a log with a blank sector was taken for one that a power cut had torn](bug-damaged-log-accepted-after-reboot.md)
+- [A host that stayed down switched its group's invariants off](bug-dead-host-switches-invariants-off.md)
+- [Hosts whose own name is 127.0.1.1 never linked over IPv6](bug-debian-own-name-with-ipv6-peers-never-links.md)
+- [Deleting a finished migration undid it](bug-deleted-migration-runs-its-back.md)
+- [`down` in a copy of the folder exited with 0 while the cluster ran](bug-down-in-a-copy-stops-nothing.md)
+- [A restart reset a variable of a durable plain design](bug-durable-plain-variable-reset.md)
+- [A program ran a migration that `upgrade` had refused](bug-early-embedded-program-migrates-unchecked.md)
+- [An embedded call that had timed out still took an output's value](bug-embedded-call-that-timed-out-takes-a-value.md)
+- [All of an embedding program's calls shared one connection](bug-embedded-calls-share-one-connection.md)
+- [A corrected migration never ran on an embedded node's data](bug-embedded-reversal-then-fixed-migration.md)
+- [TLC passed exported models that `check` fails](bug-export-differs-under-tlc.md)
+- [A channel gave one client's replies to another](bug-extra-channel-reply-goes-to-another-client.md)
+- [Saved progress vouched for invariants that it had never had](bug-extra-invariant-passes-unjudged.md)
+- [A failed step starved the other nodes of its host](bug-failed-step-starves-other-nodes.md)
+- [`FaultsSoFar` and `UnflushedSteps` were compiled as 0](bug-faults-so-far-is-compiled-as-zero.md)
+- [The host layout got 2 cuts in place of 200](bug-few-cuts-in-host-layout.md)
+- [A closing connection waited 20 s for a client that had reset it](bug-finish-waits-for-a-reset-stream.md)
+- [A function with a literal body was called a temporal formula](bug-flat-function-is-called-temporal.md)
+- [Having checked more turned a lost tail into a gap](bug-follow-says-gaps-for-one-lost-disk.md)
+- [A `for` to the largest integer never ended](bug-for-to-largest-integer-hangs.md)
+- [A node that an upgrade had made durable stayed down after its machine restarted](bug-forgetful-mark-outlives-an-upgrade.md)
+- [Free space was counted in `Bsize`, where the unit is `Frsize`](bug-free-space-is-counted-in-the-wrong-unit.md)
+- [A full stop that missed one machine could be neither resumed nor reversed](bug-full-stop-cannot-be-resumed.md)
+- [A full store with several groups on a host could not replace a disk](bug-full-store-cannot-replace-a-disk.md)
+- [A huge set of functions took the machine's memory](bug-function-set-over-the-limit-hangs-a-node.md)
+- [Requests of clients that had gone shut a port for good](bug-gone-clients-shut-a-port-for-good.md)
+- [A whole checkpoint beyond the log's end was set aside, and the shorter log accepted](bug-good-checkpoint-discarded.md)
+- [A key was computed without its guard, and stopped the node](bug-guarded-field-is-read-unguarded.md)
+- [The authority's key could be kept inside the cluster's folder](bug-home-as-folder-holds-the-authoritys-key.md)
+- [A huge `UNION` hung a node](bug-huge-union-hangs-a-node.md)
+- [A hung disk silenced a host at its own warning](bug-hung-disk-silences-host-at-its-warning.md)
+- [An assignment that changed nothing made `verify` fail a right run](bug-idle-assignment-fails-verify.md)
+- [`InMixedModel` stayed `FALSE` in a module that is taken by `INSTANCE`](bug-in-mixed-model-is-false-in-an-instance.md)
+- [Ctrl-C made a follower pass events that it had not read](bug-interrupted-follow-passes-unread-events.md)
+- [After an interrupted reversal, the way forward was not checked](bug-interrupted-reversal-skips-the-check.md)
+- [A broken invariant was laid on whichever node moved last](bug-invariant-failure-names-innocent-node.md)
+- [ioredis counted a group twice after leaders moved](bug-ioredis-counts-groups-twice.md)
+- [An upgrade that could not be reversed did not say so](bug-irreversible-upgrade-says-nothing.md)
+- [Half of a surrogate pair made two JSON strings one key](bug-json-lone-surrogates-merge-keys.md)
+- [A client's string was read as the model value of that name](bug-json-string-read-as-model-value.md)
+- [`judge` passed a cluster whose only node had died](bug-judge-passes-a-cluster-that-stays-dead.md)
+- [A kill in a long write of zeros made a node unsure](bug-kill-with-zeros-boots-unknown.md)
+- [A checker that lagged gave its whole backlog one cut](bug-lagging-checker-skips-cuts.md)
+- [A letter of over 64 MiB blocked a durable mailbox for good](bug-large-letter-blocks-a-durable-mailbox.md)
+- [A last JSON line without a newline was dropped in silence](bug-last-json-line-dropped.md)
+- [The length of a `Tail` that had no value was -1](bug-length-of-a-missing-tail.md)
+- [A `LET` around a recursive call was computed at each use](bug-let-in-recursion-exponential.md)
+- [`load` could not follow a redirect on IPv6](bug-load-cannot-follow-moved-on-ipv6.md)
+- [On one machine, `upgrade --reverse --stop` let both versions serve at once](bug-local-reverse-stop-runs-both-versions.md)
+- [The error for an overlong line named the line before, which took effect](bug-long-line-error-names-the-line-before.md)
+- [Ten seconds of acknowledged writes passed as a lost tail](bug-long-loss-passes-as-lost-tail.md)
+- [A lookup through two tables gave a stale value](bug-lookup-through-two-tables-stale.md)
+- [A new disk's `lost+found` blocked the founding](bug-lost-and-found-blocks-the-founding.md)
+- [Many hosts on one disk filled it with their last checkpoints](bug-many-hosts-fill-disk-at-stop.md)
+- [Many writers at once were refused as overloaded](bug-many-writers-refused-as-overloaded.md)
+- [A `@durable` after other words was ignored in silence](bug-mark-in-a-comment-is-ignored.md)
+- [`load --merge` passed with machines missing or repeated](bug-merge-passes-missing-machines.md)
+- [A migration dropped a field from another record](bug-migration-drops-a-field-of-another-record.md)
+- [A migration that read another node's part passed its check, and lost that data](bug-migration-reads-another-nodes-part.md)
+- [A change that moved a process, or a part of a global, to another node left its data behind](bug-moved-part-of-a-global-is-lost.md)
+- [After a refused transaction, go-redis got another key's value](bug-multi-shifts-go-redis-replies.md)
+- [An operator inside its own argument hid a read of other nodes' state](bug-nested-call-hides-a-read-of-other-nodes.md)
+- [A table inside a container raced with its checkpoint](bug-nested-table-races-with-checkpoint.md)
+- [One new connection every half second held a follower's restart for 20 s](bug-new-connections-hold-a-restart.md)
+- [No test of real processes could see a missing flush](bug-no-real-test-saw-a-missing-flush.md)
+- [With `--no-split`, an early reply left after the ordinary one that followed it](bug-no-split-turns-replies-round.md)
+- [The new `verify` failed right recordings of plain designs](bug-old-plain-recordings-fail-verify.md)
+- [`up` called the change from release 0.2.0's store unsafe, for an error in the model](bug-older-release-refused-as-unsafe.md)
+- [A `ONCE` that had run was told `OOM` during a restore](bug-once-gets-oom-in-a-restore.md)
+- [Request ids filled the memory of an empty store for good](bug-once-ids-fill-memory-for-good.md)
+- [After a reversed upgrade, a retried ONCE denied a write that had run](bug-once-retry-denies-a-write-after-reversal.md)
+- [A retried ONCE was told that it was not run, and then took effect](bug-once-under-way-told-not-run.md)
+- [An output gave its next value to a client that had gone](bug-output-value-goes-to-gone-client.md)
+- [A checker that restarted gave up a design's own macros](bug-own-macro-gap-after-clean-restart.md)
+- [A gone client with over 1,024 requests took an output's values without end](bug-paused-gone-client-swallows-outputs.md)
+- [A long pause under load left a gap](bug-paused-node-leaves-a-gap.md)
+- [`plan` deleted a folder of the user's, and replaced two files](bug-plan-deletes-the-users-files.md)
+- [Two PlusCal options were ignored](bug-pluscal-option-nof-is-ignored.md)
+- [Two clean reboots excused every broken invariant for good](bug-reboots-excuse-broken-invariant.md)
+- [Plain designs that keep their keys were refused](bug-rebuilt-over-the-same-keys-is-refused.md)
+- [One pipeline was redirected to two addresses, and go-redis ran its parts out of order](bug-redirects-split-a-pipeline.md)
+- [A procedure's variable that came back to it by `ref` lost its writes](bug-ref-through-two-procedures-aliases.md)
+- [`up` refused a port that the command line did not have](bug-refusal-hides-instep-port.md)
+- [A lock was never freed once 65,536 other connections had closed](bug-refused-closings-crowd-out-later-ones.md)
+- [Hosts stayed down after another had refused a full stop](bug-refused-full-stop-leaves-hosts-waiting.md)
+- [A migration without `back` that the first host refused blocked every upgrade](bug-refused-migration-blocks-all-upgrades.md)
+- [`register` answered `ok` to an `add` that it did not do](bug-register-confirms-an-add-it-did-not-do.md)
+- [The release's archive lacked `ops/`](bug-release-lacks-ops.md)
+- [A machine that was lost during a full stop could not be replaced](bug-replace-cannot-confirm-in-a-full-stop.md)
+- [`replace` told the operator to copy a design that the cluster had left](bug-replace-hands-out-an-old-design.md)
+- [`replace` said "fenced", and a seat still counted in two places](bug-replace-splits-a-group.md)
+- [`replicated` confirmed additions that stopped all its replication](bug-replicated-stops-converging-past-64-mib.md)
+- [Requests of clients that had gone piled up without a bound](bug-requests-of-gone-clients-pile-up.md)
+- [`upgrade` refused harmless respellings, and its waiver covered harmful edits too](bug-respellings-refused.md)
+- [A restart closed a connection whose replies were still queued](bug-restart-drops-queued-replies.md)
+- [`instep restart` revived nodes that keep nothing on disk](bug-restart-revives-forgetful-nodes.md)
+- [`instep restart` stopped an embedded node for good](bug-restart-stops-embedded-nodes.md)
+- [Of two restores at once, the winner panicked and left groups closed](bug-restore-panics-beside-another-restore.md)
+- [A full stop that was resumed and then refused left a host waiting for good](bug-resumed-full-stop-refused-on-mixed-cluster.md)
+- [A node whose lead returned closed connections with replies unsent](bug-returning-leader-drops-last-replies.md)
+- [A reversal merged two keys of a table](bug-reversal-merges-keys.md)
+- [After a full stop, `--reverse` went back two designs](bug-reverse-goes-to-the-wrong-design.md)
+- [A rewriting added an overflow that the design does not have](bug-rewrite-adds-overflow.md)
+- [One bit in a log's unused space made all of a host's nodes unsure](bug-rot-in-unused-space-costs-all-nodes.md)
+- [With two invariants, the verdict named a later event than the first bad one](bug-second-invariant-hides-the-first-bad-event.md)
+- [What one step sent to one box arrived in pieces](bug-sends-of-one-step-arrive-apart.md)
+- [A node counted only its own keys of a global that others extend](bug-shared-domain-not-refused.md)
+- [`simulate` left out an invariant in silence](bug-simulate-drops-invariant.md)
+- [`simulate` failed an invariant about a process that is only in the model](bug-simulate-judges-an-invariant-about-a-model-only-process.md)
+- [`simulate` passed a design that never answered one name](bug-simulate-passes-a-dropped-word.md)
+- [`simulate` passed a run that broke a check's invariant](bug-simulate-skips-invariants-of-an-mc-module.md)
+- [Two right migrations lost data when one upgrade ran both](bug-skipped-version-migrates-otherwise.md)
+- [A snapshot never ended under writes that changed nothing](bug-snapshot-never-ends.md)
+- [A snapshot took a follower past its memory budget](bug-snapshot-passes-memory-budget.md)
+- [`split` explained a second grant by a close that never happened](bug-split-cannot-see-a-close.md)
+- [One assertion on a ghost switched the supplied client off](bug-split-drops-its-own-client-in-silence.md)
+- [`split` explained a lost write by a message from a process that never runs](bug-split-explains-a-loss-by-a-model-only-sender.md)
+- [`split` ignored replies that a client read without taking](bug-split-ignores-replies-that-are-not-taken.md)
+- [An early reply overtook its connection's held ones](bug-split-ignores-the-order-of-replies.md)
+- [The supplied client sent a request only where the design's clients had](bug-split-never-sends-a-request-to-another-node.md)
+- [Splits were judged with a configuration that replaced compiled code](bug-splits-are-judged-on-replaced-code.md)
+- [A plain host crashed when it reported its variables](bug-status-crashes-plain-host.md)
+- [Clients that read slowly but steadily were disconnected](bug-steady-readers-cut-off.md)
+- [A stored integer was compiled as a small one](bug-stored-integer-is-compiled-as-small.md)
+- [A stored set was compiled as always empty](bug-stored-set-is-compiled-as-empty.md)
+- [Under `sudo`, a user who reached the folder by a second group was locked out](bug-sudo-locks-out-a-user-with-a-second-group.md)
+- [Under `sudo`, a relative `--dir` failed from a private folder](bug-sudo-refuses-a-relative-dir.md)
+- [Under `sudo`, the user's binary ran as root](bug-sudo-runs-the-users-binary-as-root.md)
+- [A sum gave one group's total](bug-sum-gives-one-groups-total.md)
+- [Taking a message and answering it in one `||` was refused](bug-take-and-send-in-one-statement-is-refused.md)
+- [Tests took a metric's help for its value](bug-tests-took-a-metrics-help-for-its-value.md)
+- [With the `RealSlots` that is compiled, the store failed its own check](bug-the-deployed-store-fails-its-own-check.md)
+- [The changelog gave no working way to upgrade `register` and `replicated`](bug-the-fixed-register-and-replicated-cannot-be-upgraded-to.md)
+- [A process saw a message that the model hid from it](bug-thread-sees-message-for-other-node.md)
+- [A global with keys of three parts was shared, and read stale](bug-three-part-key-not-refused.md)
+- [A mailbox with keys of three parts dropped every message](bug-three-part-mailbox-loses-messages.md)
+- [The store's checks passed a design that lost what a trusted node held](bug-trust-check-passes-a-losing-design.md)
+- [A clock that went back let an earlier `trust` overrule a later one](bug-trust-is-ordered-by-a-clock.md)
+- [`trust` lost writes that named nodes held](bug-trust-loses-a-named-nodes-writes.md)
+- [A node that missed `trust` acknowledged writes that it never stored](bug-trust-returning-node-acks-what-it-lacks.md)
+- [A node that missed `trust` won an election with the history that was given up](bug-trust-returning-node-takes-the-lead.md)
+- [The tutorial's safe split let a client miss its own write](bug-tutorial-split-misses-own-write.md)
+- [Two upgrades that had begun from different folders blocked all later ones](bug-two-begun-upgrades-jam-for-good.md)
+- [With two inputs that named one output, a client got the other's reply](bug-two-inputs-share-one-output.md)
+- [`load` on two machines passed a store that lost every write](bug-two-load-machines-pass-lost-writes.md)
+- [A second reboot made a nonce look reused](bug-two-reboots-make-a-nonce-look-reused.md)
+- [Two replacements that missed each other both exited with 0](bug-two-replacements-split-the-roster.md)
+- [Two restores at once jammed a cluster](bug-two-restores-jam-a-cluster.md)
+- [An argument that the design never evaluates stopped the node](bug-unneeded-argument-stops-node.md)
+- [`up` just after the folder was moved exited with 0, and the cluster then went down](bug-up-after-a-move-says-that-it-serves.md)
+- [A slow `up` brought an ended password back](bug-up-undoes-a-password-rotation.md)
+- [An upgrade that added a port took the cluster down](bug-upgrade-adds-a-port.md)
+- [`upgrade` approved a changed rate, and the replicas ended with different balances](bug-upgrade-approves-hidden-rate.md)
+- [`upgrade` with a newer instep left the old runtime running](bug-upgrade-does-not-roll-out-a-new-runtime.md)
+- [`upgrade` on a copy of the folder still killed live hosts of an earlier release](bug-upgrade-from-a-copy-kills-released-hosts.md)
+- [`upgrade` on a copy of a cluster's folder killed the live hosts](bug-upgrade-from-a-copy-loses-writes.md)
+- [An upgrade hid every broken invariant before it](bug-upgrade-hides-broken-invariant.md)
+- [`upgrade` rolled nothing out when only the declared commands changed](bug-upgrade-ignores-changed-commands.md)
+- [`upgrade` called a new command unsafe because of how its op was spelled](bug-upgrade-refuses-a-command-named-like-a-literal.md)
+- [A rolling upgrade revived nodes that keep nothing on disk](bug-upgrade-revives-forgetful-nodes.md)
+- [An upgrade gave each process another one's data](bug-upgrade-swaps-nodes-data.md)
+- [An upgrade gave one port's address to another](bug-upgrade-swaps-ports.md)
+- [An upgrade switched a design's own macros off](bug-upgrade-switches-macros-off.md)
+- [`verify` failed a host that started during the check](bug-verify-fails-a-booting-host.md)
+- [`verify` failed a dead host's folder that was being deleted](bug-verify-fails-a-folder-being-deleted.md)
+- [`verify` called a true invariant false for `colour\[HostOf\[self\]\]`](bug-verify-fails-right-run.md)
+- [`verify` passed a run that its checker had failed](bug-verify-passes-after-checker-failed.md)
+- [`verify` stopped with an error while a copy was being deleted](bug-verify-trips-on-a-deleted-copy.md)
+- [A set that `with` named changed with a later assignment](bug-with-set-follows-later-assignment.md)
+- [A write that only dropped keys of another node's part was built, and lost](bug-write-to-other-node-not-refused.md)
