@@ -36,7 +36,7 @@ func (l *lowerer) lowerBehaviour(c *syntax.Config) {
 			inits = append(inits, unwrap(e))
 		case action != nil && m.Next == nil:
 			m.Next = unwrap(action)
-		case level == temporalLevel && action == nil && l.opts.Vet && !l.isLiveness(e, true):
+		case level == temporalLevel && action == nil && l.opts.Vet && !l.isFairness(e):
 			l.errorf(e.Pos, "this part of the specification can rule out a state or a step, which only `Init` and `[][Next]_vars` may do").
 				Notef(diag.Pos{}, "write the condition into `Init` and `Next`, or make it a CONSTRAINT")
 		case level == temporalLevel && action == nil:

@@ -6,6 +6,19 @@ import (
 	"instep/internal/front/ir"
 )
 
+// isFairness is isLiveness for a part of a specification, among whose conjuncts there may be conditions on constants.
+func (l *lowerer) isFairness(e *ir.Expr) bool {
+	switch {
+	case levelOf(e) == stateLevel && e.Op != ir.OpBool:
+		return len(ir.Mentions(e)) == 0 && !ir.ReachesOp(e, ir.OpEnabled, ir.OpInit)
+	case e.Op == ir.OpAnd || e.Op == ir.OpForall || e.Op == ir.OpLet:
+		return !slices.ContainsFunc(e.Args, func(e *ir.Expr) bool { return !l.isFairness(e) })
+	case e.Op == ir.OpCall && e.Def.Body != nil && !e.Def.Recursive:
+		return l.isFairness(l.inline(e.Def, e.Args))
+	}
+	return l.isLiveness(e, true)
+}
+
 // isLiveness reports whether no finite behaviour can contradict e or, unless holds, its negation.
 // Only the search for cycles reads a specification's temporal conjuncts, so they must all be such formulas.
 func (l *lowerer) isLiveness(e *ir.Expr, holds bool) bool {

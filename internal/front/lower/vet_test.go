@@ -24,3 +24,29 @@ func TestOnlyVettingRefusesTextThatIsIgnored(t *testing.T) {
 		}
 	}
 }
+
+// The translator obeys no option after one that it does not allow, and translates all the same.
+func TestOptionsThatTheTranslatorDropsAreRefused(t *testing.T) {
+	for options, isRefused := range map[string]bool{
+		"wf, nof": true, "lineWidth 100, wf": true, "nocfg, termination": true, "-unixEOL, sf": true,
+		"wf, lineWidth 100": false, "-lineWidth 100, wf": false, "-nocfg -termination, nof": false, "wf, wf": false,
+	} {
+		opts, _ := writeChunk(t, "\n\\* PlusCal options ("+options+")\n(* --algorithm M { variables x = 0; { a: x := 1 } } *)\n")
+		if _, err := Load(opts); (err != nil) != isRefused {
+			t.Errorf("(%s) gives %v", options, err)
+		}
+	}
+}
+
+func TestAConstantBesideFairnessIsAllowed(t *testing.T) {
+	for conjunct, isRefused := range map[string]bool{
+		`\A i \in {1} : i # 0 /\ WF_x(x' = 1)`:                false,
+		`\A i \in {1} : x # i /\ WF_x(x' = 1)`:                true,
+		`\A i \in {1} : (i = 0 /\ WF_x(x' = 1)) \/ [](x = 0)`: true,
+	} {
+		opts, _ := writeChunk(t, "\nVARIABLE x\nSpec == x = 0 /\\ [][x' = 1]_x /\\ "+conjunct+"\n-- M.cfg --\nSPECIFICATION Spec\n")
+		if _, err := Load(opts); (err != nil) != isRefused {
+			t.Errorf("%s gives %v", conjunct, err)
+		}
+	}
+}
