@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -17,6 +18,7 @@ import (
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/versions"
 )
 
 const maxAdminBody = 128 << 20 // a version of a design, with its binary
@@ -175,6 +177,15 @@ func (s *server) exchange(ctx context.Context, offer deploy.Roster) (deploy.Rost
 	return m.Roster(), refusal
 }
 
+// wouldBeRevived reports whether the host would come back with nothing, in the design that its peers still run.
+// The tool refuses that too, but its folder may have missed a change of design. Another design waits for all hosts.
+func (s *server) wouldBeRevived() bool {
+	id := s.config.Host
+	folder := versions.Folder{Cluster: s.machine.Cluster}
+	own := s.config.Design.Schema.Hash
+	return s.machine.Forgetful(id) && len(s.machine.Peers(id)) > 0 && cmp.Or(folder.Chosen(id).Hash, folder.Installed(), own) == own
+}
+
 // answerLinger lets the answer to a restart leave before the process does.
 const answerLinger = drainLinger / 10
 
@@ -188,6 +199,10 @@ func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
 	case <-ctx.Done():
 		return false, ctx.Err()
 	case <-s.tookOver:
+	}
+	if s.wouldBeRevived() {
+		return false, errors.New("it keeps nothing on disk, and would come back in its initial state among nodes that remember it; " +
+			"stop all hosts with \"instep down\", and start them again")
 	}
 	return true, s.do(ctx, func() {
 		timeout := restartTimeout
