@@ -40,6 +40,7 @@ type cursor struct {
 	finished          map[string]int64 // by name: the copies that have been read, and up to which position
 	ledIn             string           // the last copy before which the host's own log was read
 	ending            ending           // of the last copy that had something new
+	brokeLive         place            // where a stream broke while it was live, unless its log has been heard of since
 
 	part      *part          // the last that was entered
 	reader    *record.Reader // nil between parts
@@ -84,6 +85,9 @@ func newCursor(recording *Recording, id int, prior *mark, opts *Options) *cursor
 		c.marked = prior.Places.last().Clock
 		c.floor = prior.Floor
 		c.ending = ending{clock: prior.Places.last().Clock, wasLive: prior.WasLive}
+	}
+	if prior != nil && prior.WasLive {
+		c.brokeLive = prior.Places.last()
 	}
 	return c
 }

@@ -141,6 +141,11 @@ func (c *cursor) lookAtCopy(limit int) error {
 	if c.dry && c.unread == 0 {
 		c.horizon = max(c.horizon, status.Clock)
 	}
+	if log := c.part.first().Log; status.WasLive && c.dry && c.unread == 0 {
+		c.brokeLive = place{Log: log, Place: status.End.Place}
+	} else if !status.WasLive && log == c.brokeLive.Log {
+		c.brokeLive = place{}
+	}
 	switch {
 	case !c.dry:
 	case c.isOver(status):

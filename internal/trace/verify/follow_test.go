@@ -266,6 +266,35 @@ func TestALossWhileACheckerCatchesUpIsDatedFromItsMarks(t *testing.T) {
 	}
 }
 
+// A disk is lost, and its checker's machine goes while the keeper is beginning the copy of the next log.
+func TestMarksKeepThatAStreamWasLiveUntilTheyHaveLeftItsEnd(t *testing.T) {
+	t.Parallel()
+	for _, state := range []mirror.State{mirror.Behind, mirror.Sealed} {
+		t.Run(string(state), func(t *testing.T) {
+			t.Parallel()
+			r, before, all, _ := losing(t, "wipe")
+			want := r.run(all.beside(r), defaults)
+			k := newKeeper(t)
+			for host := range before.Hosts {
+				k.add(before, host, whole, mirror.Unavailable)
+			}
+			events := before.expect(defaults, verify.Pass).Events
+			reports := 0
+			r.followUntil(k.alone(r), defaults, func(sofar *verify.Result) bool {
+				if sofar.Events == events {
+					k.parts[1][0].set(func(s *mirror.Status) { s.State = state })
+					reports++
+				}
+				return reports > 2
+			})
+			all.parts[1] = all.parts[1][1:]
+			if got := r.run(all.alone(r), following); got.Result != verify.Pass || !slices.Equal(got.LostTails, want.LostTails) {
+				t.Errorf("got %v\nwant %v", got, want)
+			}
+		})
+	}
+}
+
 func TestMarksMayBeBeforeTheFirstEvent(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "restarts")

@@ -154,7 +154,10 @@ func (r *run) awaitsVersion() (awaits bool) {
 // mark is that of the last round.
 func (h *host) mark(room *transitRoom) *mark {
 	m := &mark{Places: h.checked, Clock: h.checked.last().Clock, Nodes: make([]nodeMark, len(h.Nodes))}
-	m.WasLive = h.loss != nil && !h.loss.Unbounded && !h.loss.Damaged && h.Dir == nil
+	m.WasLive = h.wasLive && h.Dir == nil
+	if h.loss != nil {
+		m.WasLive = !h.loss.Unbounded && !h.loss.Damaged && h.Dir == nil
+	}
 	if h.prior != nil {
 		m.Clock = max(m.Clock, h.prior.Clock)
 		m.Floor = h.prior.Floor

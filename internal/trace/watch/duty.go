@@ -57,8 +57,7 @@ type duty struct {
 	evicted atomic.Int64 // the memory that the last worker had when it was killed for that, or 0
 
 	client   *admin.Client
-	clientOf []byte    // the cluster file that the client was made from
-	clientAt time.Time // when that was last read
+	clientOf *deploy.Cluster // what the client was made from
 	calls    sync.WaitGroup
 	calling  sync.Map // the machines to which a report is on its way
 }
@@ -165,22 +164,11 @@ func (d *duty) isShadowing() bool {
 	return last != nil && last.Rank > d.rank && age < verdict.Stale
 }
 
-// refreshClient reads the cluster file now and then, since a machine may have been replaced.
+// refreshClient follows the cluster file, since a machine that has been replaced has no copy until it is called at its new address.
 func (d *duty) refreshClient() error {
-	if d.client != nil && (d.name == "" || time.Since(d.clientAt) < 5*reportEvery) {
+	c := d.Current()
+	if c == d.clientOf {
 		return nil
-	}
-	text, err := os.ReadFile(filepath.Join(d.Dir, deploy.FileName))
-	if err != nil {
-		return err
-	}
-	d.clientAt = time.Now()
-	if d.client != nil && bytes.Equal(text, d.clientOf) {
-		return nil
-	}
-	c, err := deploy.Load(d.Dir)
-	if err != nil {
-		return err
 	}
 	client, err := admin.NewClient(c)
 	if err != nil {
@@ -188,7 +176,7 @@ func (d *duty) refreshClient() error {
 	}
 	client.KeepConnections()
 	d.client = client
-	d.clientOf = text
+	d.clientOf = c
 	return nil
 }
 

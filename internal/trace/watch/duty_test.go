@@ -1,9 +1,11 @@
 package watch
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 )
 
@@ -31,6 +33,29 @@ func TestOnlyANewGapBesideASilentHostIsHeldBackAndNotForLong(t *testing.T) {
 		if d.isPremature(u) != step.held {
 			t.Errorf("%s should be held back: %t", step.what, step.held)
 		}
+	}
+}
+
+func TestAReplacedMachineIsCalledAtItsNewAddressAtOnce(t *testing.T) {
+	d := dutyOf(t, 0)
+	succeed := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	succeed(d.Save())
+	var err error
+	d.Cluster, err = deploy.Load(d.Dir)
+	succeed(errors.Join(err, d.refreshClient()))
+	first := d.client
+	if succeed(d.refreshClient()); d.client != first {
+		t.Error("an unchanged file made a new client")
+	}
+	next, err := d.Replace("m1", "192.0.2.9")
+	succeed(err)
+	if succeed(errors.Join(next.Save(), d.refreshClient())); d.client == first {
+		t.Error("the client still has the old address")
 	}
 }
 

@@ -50,6 +50,7 @@ type Copier struct {
 	unreachable bool // the last request for a stream got no grant
 	pressure    Pressure
 	patience    int // how many more times the other keepers are asked, if some do not answer
+	awaited     int // how often they have been asked in vain whether their streams have ended
 }
 
 // OpenCopier takes over the parts that an earlier copier left.

@@ -16,6 +16,9 @@ import (
 // keeperTries is how many more times a keeper that does not answer is asked, if the last part may be short.
 const keeperTries = 3
 
+// noticeTries is how many more times a keeper is asked that has yet to notice the end of its stream. That takes it up to hostSilence.
+const noticeTries = int(3 * hostSilence / upkeepEvery)
+
 // elsewhere is another keeper's part.
 type elsewhere struct {
 	Part
@@ -36,6 +39,9 @@ func (c *Copier) settle(keepers []fs.FS) error {
 		return nil
 	}
 	found, err := c.findElsewhere(keepers)
+	if c.awaitsNotice(found) {
+		return err
+	}
 	for _, part := range found {
 		if c.lacks(part.status) {
 			err = errors.Join(err, c.recoverPart(part))
@@ -66,6 +72,21 @@ func (c *Copier) settle(keepers []fs.FS) error {
 		return err
 	}
 	return c.rank(p)
+}
+
+// awaitsNotice reports whether to ask again later, since another keeper still takes its stream of a branch that the host has left
+// for live. Until that stream ends, its part may grow, and does not say whether it was live to the last.
+func (c *Copier) awaitsNotice(found []elsewhere) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isOpen := func(part elsewhere) bool {
+		return part.status.State == Live && part.status.HeardBranch != c.grant.Branch
+	}
+	if c.patience == 0 || c.awaited >= noticeTries || !slices.ContainsFunc(found, isOpen) {
+		return false
+	}
+	c.awaited++
+	return true
 }
 
 // findElsewhere lists the other keepers' parts.
@@ -159,6 +180,7 @@ func (c *Copier) rank(open *stored) error {
 	if open != c.open() {
 		return nil // the host has moved on again, and the next call settles both
 	}
+	c.awaited = 0
 	fresh := slices.IndexFunc(c.parts, func(p *stored) bool { return p.status.Rank == 0 || p == open })
 	slices.SortStableFunc(c.parts[fresh:len(c.parts)-1], func(a, b *stored) int {
 		return cmp.Compare(a.status.reach(), b.status.reach())

@@ -131,3 +131,28 @@ func TestALogOfWhichAKeeperHasOnlyHeardIsNotForgotten(t *testing.T) {
 		}
 	}
 }
+
+// A machine's replacement may run before the stand-in has noticed that the old one has fallen silent.
+func TestANewKeeperWaitsForAStandInThatStillHoldsTheOldStream(t *testing.T) {
+	for name, notices := range map[string]bool{"it notices": true, "it is stuck": false} {
+		t.Run(name, func(t *testing.T) {
+			h, _, standIn := withStandIn(t)
+			h.loseDisk()
+			k := openKeeper(t, machine(t), h, new(mirror.Bodies))
+			k.others = []fs.FS{mirror.Files(standIn.cluster)}
+			k.subscribe()
+			for range 8 {
+				k.pump()
+			}
+			if notices {
+				standIn.hangUp(true)
+			}
+			for range 100 {
+				k.pump()
+			}
+			if part := expect(t, k, mirror.Sealed, mirror.Live)[0]; part.WasLive != notices {
+				t.Errorf("the lost log's part is %+v", part.Status)
+			}
+		})
+	}
+}
