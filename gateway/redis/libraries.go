@@ -34,13 +34,13 @@ func (c *conn) setInfo(attribute []byte, value string) {
 	switch {
 	case is(attribute, "lib-name"):
 		c.libName = value
-		if c.isPy() {
+		if c.isOneOf("redis-py") {
 			c.holdFor = greetingHold
 		}
 	case is(attribute, "lib-ver"):
 		c.libVersion = value
 		// Both of redis-py's clients give one name, but the other waits for each reply.
-		if c.isPy() && c.owed > 0 && c.entry(c.first).state == held {
+		if c.isOneOf("redis-py") && c.owed > 0 && c.entry(c.first).state == held {
 			c.isAsyncPy = c.isAtLeast(7, 2) // older ones close all their connections when one breaks, too
 			c.entry(c.first).state = answered
 			c.release()
@@ -59,8 +59,6 @@ func (l *library) isAtLeast(major, minor int) bool {
 	_, err := fmt.Sscanf(l.libVersion, "%d.%d", &version[0], &version[1])
 	return err == nil && slices.Compare(version[:], []int{major, minor}) >= 0
 }
-
-func (l *library) isPy() bool { return strings.Contains(l.libName, "-py") }
 
 func (l *library) isNodeRedis() bool { return strings.HasPrefix(l.libName, "node-redis") }
 
@@ -88,7 +86,7 @@ func (l *library) needsNodes() bool {
 func (l *library) forgetsOldMasters() bool { return l.isNodeRedis() || l.isAsyncPy }
 
 // mayPatchMap reports whether the client may be redis-py or a fork. Before version 5 it gives no name.
-func (l *library) mayPatchMap() bool { return !l.isLibrary || l.isPy() }
+func (l *library) mayPatchMap() bool { return !l.isLibrary || strings.Contains(l.libName, "-py") }
 
 // reloadsOnClose reports whether the connection gets neither MOVED nor CLUSTERDOWN; see library.isAsyncPy.
 func (c *conn) reloadsOnClose() bool { return c.isAsyncPy && !c.atHost }

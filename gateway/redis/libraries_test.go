@@ -62,6 +62,14 @@ func TestTheClientOfRedisPyThatWaitsGetsMoved(t *testing.T) {
 	client.expect(t, "+OK\r\n:1\r\n"+movedFromB+otherOfB+"\r\n+OK\r\n")
 }
 
+func TestOnlyRedisPyIsTakenForItsAsyncioClient(t *testing.T) {
+	for name, want := range map[string]string{"redis-py(celery_v5.6)": "-ASK", "valkey-py": "-MOVED", "other-python": "-MOVED", "go-redis(my-py,go1.25)": "-MOVED"} {
+		client := newRig("")
+		client.send("client setinfo LIB-NAME " + name + "\n" + pyVersion + "get a\n")
+		client.expect(t, "+OK\r\n+OK\r\n"+want+" 15495 "+nodeOfA+"\r\n")
+	}
+}
+
 func TestAnOldAsyncioClientGetsMoved(t *testing.T) {
 	for version, want := range map[string]string{"6.4.0": "-MOVED", "7.1.1": "-MOVED", "next": "-MOVED", "7.2.0": "-ASK", "10.0.0b1": "-ASK"} {
 		client := newRig("")
