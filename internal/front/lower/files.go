@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
@@ -77,6 +78,21 @@ func (l *lowerer) readRoot() *file {
 	return f
 }
 
+// ScopeMark lets one flat folder hold several modules of one name: the root module in A+Root.tla takes A+Name.tla before Name.tla.
+const ScopeMark = "+"
+
+// placesOf lists the paths at which a module's file is looked for.
+func (l *lowerer) placesOf(base string) (paths []string) {
+	dir := filepath.Dir(l.opts.Module)
+	if scope, _, isScoped := strings.Cut(filepath.Base(l.opts.Module), ScopeMark); isScoped {
+		paths = append(paths, filepath.Join(dir, scope+ScopeMark+base))
+	}
+	for _, dir := range append([]string{dir}, l.opts.Lib...) {
+		paths = append(paths, filepath.Join(dir, base))
+	}
+	return paths
+}
+
 // findFile finds a module beside the root module, in a library folder, later in the root
 // module's file, or among the standard ones. No file can replace a module of TLA+ that has built-in operators.
 func (l *lowerer) findFile(name syntax.Name) *file {
@@ -85,8 +101,7 @@ func (l *lowerer) findFile(name syntax.Name) *file {
 	}
 	base := name.Text + ".tla"
 	if _, err := fs.Stat(tlaModules, "modules/"+base); err != nil || builtins[name.Text] == nil {
-		for _, dir := range append([]string{filepath.Dir(l.opts.Module)}, l.opts.Lib...) {
-			path := filepath.Join(dir, base)
+		for _, path := range l.placesOf(base) {
 			if _, err := os.Stat(path); err == nil {
 				l.files[name.Text] = l.parseModule(path, l.read(path), false)
 				return l.files[name.Text]

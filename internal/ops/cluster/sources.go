@@ -58,13 +58,9 @@ func designFiles(p *project.Project, lib []string, built *build.Result) (_ map[s
 }
 
 // addCheck adds the files of a check, whose paths are in planned, and makes c name them.
-// A check that cannot be kept as it is goes on naming files that the folder lacks, and so judges nothing.
 func (files flatFolder) addCheck(p *project.Project, lib []string, c *project.Check, planned project.Check) {
 	if c.Module != "" {
-		if !files.addModules(p, lib, planned) {
-			return
-		}
-		files.add(planned.Module, &c.Module)
+		files.addModules(p, lib, planned, &c.Module)
 	}
 	if c.Config != "" || c.Module != "" {
 		files.add(planned.Config, &c.Config)
@@ -74,22 +70,47 @@ func (files flatFolder) addCheck(p *project.Project, lib []string, c *project.Ch
 	}
 }
 
-// addModules adds the modules that a check's own one uses. It reports false if one has the name of another.
-func (files flatFolder) addModules(p *project.Project, lib []string, c project.Check) bool {
+// addModules adds a check's own module and those that it uses, and sets root to the name of the first.
+// Those whose names other modules have taken are kept with it, in a scope of its own.
+func (files flatFolder) addModules(p *project.Project, lib []string, c project.Check, root *string) {
 	d, err := check.Load(p, c, lib)
 	if err != nil {
-		return true // the copy fails as well
+		files.add(c.Module, root) // the copy fails as well
+		return
 	}
+	scoped := flatFolder{}
 	for _, source := range d.Sources {
 		name := filepath.Base(source.Name)
-		if filepath.Ext(name) != ".tla" || source.Name == c.Module || filepath.Dir(source.Name) == lower.StandardDir {
-			continue
-		} else if kept, taken := files[name]; taken && string(kept) != source.Text {
-			return false
+		switch kept, taken := files[name]; {
+		case source.Name == c.Module || filepath.Ext(name) != ".tla" || filepath.Dir(source.Name) == lower.StandardDir:
+		case taken && string(kept) != source.Text:
+			scoped[name] = []byte(source.Text)
+		default:
+			files[name] = []byte(source.Text)
 		}
-		files[name] = []byte(source.Text)
 	}
-	return true
+	own, err := os.ReadFile(c.Module)
+	if len(scoped) == 0 || err != nil {
+		files.add(c.Module, root)
+		return
+	}
+	scoped[filepath.Base(c.Module)] = own
+	scope := files.freeScope()
+	for name, text := range scoped {
+		files[scope+name] = text
+	}
+	*root = scope + filepath.Base(c.Module)
+}
+
+// freeScope gives a prefix that no file has.
+func (files flatFolder) freeScope() string {
+	names := slices.Collect(maps.Keys(files))
+	for n := 2; ; n++ {
+		scope := fmt.Sprint(n, lower.ScopeMark)
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, scope) }) {
+			return scope
+		}
+	}
 }
 
 // add copies a file, and sets name to that of the copy: its own, unless another file has that.

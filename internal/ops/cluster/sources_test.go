@@ -22,11 +22,16 @@ config = "../big.cfg"
 module = "a/MC.tla"
 [[check]]
 module = "b/MC.tla"
+[[check]]
+module = "c/MC.tla"
 `)
 	for name, text := range map[string]string{
 		"checks/big.cfg": "INVARIANT First", "../big.cfg": "INVARIANT Second", "a/MC.cfg": "INVARIANT Third", "b/MC.cfg": "INVARIANT Fourth",
 		"a/MC.tla":   "---- MODULE MC ----\nEXTENDS purse, Help\n====",
 		"a/Help.tla": "---- MODULE Help ----\nThird == TRUE\n====",
+		"c/MC.cfg":   "INVARIANT Fifth",
+		"c/MC.tla":   "---- MODULE MC ----\nEXTENDS purse, Help\n====",
+		"c/Help.tla": "---- MODULE Help ----\nFifth == TRUE\n====",
 		"b/MC.tla":   "---- MODULE MC ----\nEXTENDS purse\nFourth == TRUE\n====",
 	} {
 		name = filepath.Join(p.Dir, name)
