@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"instep/internal/engine/process/machine"
 	"instep/internal/front/diag"
+	"instep/internal/ops/cluster"
 	"instep/internal/trace/watch"
 )
 
@@ -19,11 +19,11 @@ Correct the cause first, and restart or upgrade the hosts, so that they have che
 }
 
 func (c *acknowledgeCmd) Run(ctx context.Context, out *Output) error {
-	m, err := machine.Open(c.Dir)
+	f, err := cluster.OpenCurrent(ctx, c.Dir)
 	if err != nil {
 		return err
 	}
-	failures, err := watch.Acknowledge(ctx, m.Cluster)
+	failures, err := watch.Acknowledge(ctx, f.Cluster)
 	if err != nil {
 		return err
 	}

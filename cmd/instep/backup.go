@@ -102,7 +102,7 @@ type backupResult = backup.Result
 
 // options asks the cluster which of its ports takes backups, and whether it takes restores.
 func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Options, restores bool, err error) {
-	folder, err := cluster.Open(f.Dir)
+	folder, err := cluster.OpenCurrent(ctx, f.Dir)
 	if err != nil {
 		return o, false, err
 	}

@@ -18,7 +18,7 @@ type restartCmd struct {
 }
 
 func (c *restartCmd) Run(ctx context.Context, out *Output) error {
-	f, err := cluster.Open(c.Dir)
+	f, err := cluster.OpenCurrent(ctx, c.Dir)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (c *replaceCmd) Run(ctx context.Context, out *Output) error {
 			return fmt.Errorf("%q is not NAME=ADDRESS", arg)
 		}
 	}
-	f, err := cluster.Open(c.Dir)
+	f, err := cluster.OpenCurrent(ctx, c.Dir)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,12 @@ func (c *replaceCmd) Run(ctx context.Context, out *Output) error {
 	} else if err != nil {
 		return err
 	}
-	if err := out.Result(r); err != nil || r.Fenced && len(r.Unheard) == 0 {
+	return showReplacement(out, r)
+}
+
+// showReplacement is Incomplete just if the new machines must not start. A machine of another cell has no say in that.
+func showReplacement(out *Output, r *cluster.Replacement) error {
+	if err := out.Result(r); err != nil || r.Fenced {
 		return err
 	}
 	return Incomplete
@@ -69,7 +74,7 @@ func (c *trustCmd) Run(ctx context.Context, out *Output) error {
 	if !c.AcceptLoss {
 		return errors.New("a trusted node counts towards a majority as it is, so acknowledged writes that its disk lacks may be lost; confirm with --accept-loss")
 	}
-	f, err := cluster.Open(c.Dir)
+	f, err := cluster.OpenCurrent(ctx, c.Dir)
 	if err == nil {
 		err = f.Trust(ctx, c.Nodes)
 	}

@@ -28,7 +28,7 @@ type rotatePasswordCmd struct {
 }
 
 func (c *rotatePasswordCmd) Run(ctx context.Context, out *Output) error {
-	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotatePassword(ctx, c.Password) },
+	return rotate(ctx, c.Dir, out, func(f *cluster.Folder) error { return f.RotatePassword(ctx, c.Password) },
 		`The new password is in cluster.toml, and the old one works too. Once all clients have the new one, run "instep rotate finish".`)
 }
 
@@ -46,7 +46,7 @@ func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
 	case c.Cert == "" && c.Name != "":
 		return errors.New("--name goes with --cert")
 	case c.Revert:
-		return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, nil, "") },
+		return rotate(ctx, c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, nil, "") },
 			"New connections get the cluster's certificate, which clients check with ca.pem.")
 	case c.Cert == "":
 		said := done
@@ -54,7 +54,7 @@ func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
 			said = "The hosts have a new certificate for each other. Clients are still shown yours: " +
 				"renew it with --cert and --key, or go back to the cluster's with --revert."
 		}
-		return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotateCertificate(ctx) }, said)
+		return rotate(ctx, c.Dir, out, func(f *cluster.Folder) error { return f.RotateCertificate(ctx) }, said)
 	}
 	cert, badCert := deploy.ReadOperatorsFile(c.Cert)
 	key, badKey := deploy.ReadOperatorsFile(c.Key)
@@ -62,24 +62,24 @@ func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	own := deploy.Pair{Cert: string(cert), Key: string(key)}
-	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, &own, c.Name) }, done)
+	return rotate(ctx, c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, &own, c.Name) }, done)
 }
 
 type rotateAuthorityCmd struct{ folderFlag }
 
 func (c *rotateAuthorityCmd) Run(ctx context.Context, out *Output) error {
-	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotateAuthority(ctx) },
+	return rotate(ctx, c.Dir, out, func(f *cluster.Folder) error { return f.RotateAuthority(ctx) },
 		`ca.pem now has both authorities. Once all clients trust it, run "instep rotate finish".`)
 }
 
 type rotateFinishCmd struct{ folderFlag }
 
 func (c *rotateFinishCmd) Run(ctx context.Context, out *Output) error {
-	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.FinishRotation(ctx) }, "New connections can use no old password or authority.")
+	return rotate(ctx, c.Dir, out, func(f *cluster.Folder) error { return f.FinishRotation(ctx) }, "New connections can use no old password or authority.")
 }
 
-func rotate(dir string, out *Output, step func(*cluster.Folder) error, done string) error {
-	f, err := cluster.Open(dir)
+func rotate(ctx context.Context, dir string, out *Output, step func(*cluster.Folder) error, done string) error {
+	f, err := cluster.OpenCurrent(ctx, dir)
 	if err != nil {
 		return err
 	}

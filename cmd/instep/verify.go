@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/tune"
@@ -159,6 +160,11 @@ func (c *verifyCmd) writePage(ctx context.Context, design *verify.Design, result
 
 // check replays the logs if they are all here, or if it must. Otherwise the cluster's own checkers have done that.
 func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Design, opts verify.Options) (*verify.Result, error) {
+	if !c.Remote && !c.machines.AreHere() {
+		if err := admin.RequireCurrent(ctx, c.cluster); err != nil {
+			return nil, err
+		}
+	}
 	isCustom := opts.Foreign || c.Invariant != nil || c.Lost != nil || c.SkipMacros || c.Redact
 	if !isCustom && !c.Replay && !c.Remote && !c.Follow && !c.cluster.NoCheck && !c.machines.AreHere() {
 		return watch.Await(ctx, c.cluster, showProgress(out))

@@ -33,6 +33,15 @@ func Open(dir string) (*Folder, error) {
 	return &Folder{Machine: m, admin: client}, err
 }
 
+// OpenCurrent is Open for a command that needs the hosts. It refuses a folder that has missed a change of their credentials.
+func OpenCurrent(ctx context.Context, dir string) (*Folder, error) {
+	f, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return f, admin.RequireCurrent(ctx, f.Cluster)
+}
+
 // Local reports whether the whole cluster runs on this machine.
 func (f *Folder) Local() bool { return f.Hosts[0].Machine == "" }
 

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 	"instep/internal/selftest/porttest"
 )
 
@@ -124,6 +128,41 @@ func TestAReplacedMachinesDiskHasNoPower(t *testing.T) {
 	if said := <-supervise(f.folders[2], "m2"); !strings.Contains(said, "was replaced") {
 		t.Errorf("the old machine said %q", said)
 	}
+}
+
+func TestAFolderThatMissedNewCredentialsIsToldSo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "peers")
+	f.stop(2)
+	if _, err := OpenCurrent(t.Context(), f.folders[2].Dir); err != nil {
+		t.Fatal(err)
+	}
+	requireStale := func() {
+		t.Helper()
+		if _, err := OpenCurrent(t.Context(), f.folders[2].Dir); err == nil || !strings.Contains(err.Error(), "out of date") {
+			t.Errorf("the old folder gave %v", err)
+		}
+		must(OpenCurrent(t.Context(), f.Dir))
+	}
+	must(f.Replace(t.Context(), map[string]string{"m2": loopback()}))
+	requireStale()
+
+	supervise(folder(t, *must(Open(f.Dir)).Cluster), "m2")
+	eventually(t, "the new machine ran", func() bool { return f.Status(t.Context()).reports[2] != nil })
+	succeed(t, f.RotateAuthority(t.Context()))
+	succeed(t, f.FinishRotation(t.Context()))
+	requireStale()
+	said := must(os.Create(filepath.Join(t.TempDir(), "said")))
+	old := exec.Command(f.folders[2].Binary(), "run", "--dir", f.folders[2].Dir, "--machine", "m2")
+	old.Stderr = said
+	succeed(t, old.Start())
+	t.Cleanup(func() {
+		_ = old.Process.Signal(machine.Halt)
+		_, _ = old.Wait(), said.Close()
+	})
+	eventually(t, "the old machine was told", func() bool {
+		return strings.Contains(string(must(os.ReadFile(said.Name()))), "probably been replaced")
+	})
 }
 
 func TestAFolderThatMissedAnUpgradeReplacesNothing(t *testing.T) {

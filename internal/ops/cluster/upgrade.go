@@ -15,6 +15,7 @@ import (
 	"instep/internal/compile/build"
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/host"
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
@@ -77,6 +78,8 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	f, err := Open(o.Dir)
 	if err == nil && f.Local() && !o.CheckOnly {
 		err = f.requireOwnHosts(ctx)
+	} else if err == nil && !o.CheckOnly {
+		err = admin.RequireCurrent(ctx, f.Cluster)
 	}
 	if err != nil {
 		return nil, err

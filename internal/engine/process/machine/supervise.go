@@ -115,6 +115,7 @@ func nextRetry(last time.Duration, started time.Time) time.Duration {
 // machine that missed a replacement hears of it, its own included.
 func (m Machine) followRoster(ctx context.Context, own []int, log *slog.Logger) error {
 	generation := m.Hosts[own[0]].Generation
+	warned := false
 	for told := m.Revision; ctx.Err() == nil; _ = Sleep(ctx, rosterEvery) {
 		client, err := admin.NewClient(m.Cluster)
 		if err != nil {
@@ -124,6 +125,11 @@ func (m Machine) followRoster(ctx context.Context, own []int, log *slog.Logger) 
 		other := rand.N(len(m.Hosts))
 		if report, err := client.Status(ctx, other); errors.Is(err, admin.ErrReplaced) {
 			return err
+		} else if admin.IsOfOtherAuthority(err) && !warned {
+			// Its word cannot be checked, so it is no reason to stop.
+			warned = true
+			log.Error("another machine has an authority that this one does not know; that changes only once every machine has "+
+				"confirmed it, so this machine has probably been replaced, and should be stopped", "host", other, "reason", err)
 		} else if err == nil && report.Revision != m.Revision {
 			theirs, err := client.Exchange(ctx, other, m.Roster())
 			if err == nil {
