@@ -11,9 +11,12 @@ The same held of one call that fed two variables, of all tests for a new string,
 - An operator is merged anew at each call, and an edit is a place together with the calls of operators and macros that lead to it (`edits.go`).
 - `reach.go` lists, from the text, each stored variable, link, port and field that an edit can change. The searches must see it change every one.
 - The tests for a string are one edit only if the other version's schema cannot hold it in the tested field (`vocabulary.go`). A name of any bytes gets no such favour.
-- Each computation that comes without a partner is paired with each that goes without one, on the same operands, and each pair is an edit (`moved.go`).
+- Each computation that comes without a partner is paired with the two most like it that go without one, on the same operands, and each pair is an edit (`moved.go`).
 
 **Tests.** `uses_test.go` has eleven such changes. All passed before. Each is now `incomplete`, and `unsafe` once the model makes the telling deposit.
+
+**What failed.** Pairing each computation with all that go gave 17,006 edits between 0.2.0's store and today's.
+The first large run also crashed: the searches shared one evaluator for the deployed constants, without a lock. It has one now.
 
 **What was not done.** An edit that only decides whether a volatile variable is set is not followed into later steps' conditions. In the store `role` governs nearly every statement,
 so each change of a timeout would have to be seen in all that a node stores.
@@ -21,4 +24,4 @@ so each change of a timeout would have to be seen in all that a node stores.
 **Cost.** More harmless changes need a wider model or a waiver: those whose way to some variable exists in the text and never matters.
 
 **What is left.** A search is still a sample: one state stands for all, for each call and target. Once a stored value differs, what later steps make of it is left to the model's properties.
-Moved code that computes the same of *other* operands makes no pair.
+Moved code that computes the same of *other* operands makes no pair, and two strangers that are more alike can crowd the true pair out.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
@@ -44,6 +45,7 @@ func (c change) String() string {
 // nodeCode is the part of a lowered version that nodes run.
 type nodeCode struct {
 	*ir.Design
+	mu      sync.Mutex // for the machine: all searches ask the deployed versions for values
 	machine *eval.Machine
 	nodes   int
 	// counts has the constants that count its nodes or its levels, with those numbers. Models have as many as matter.
@@ -150,6 +152,8 @@ func (n *nodeCode) evaluate(e *ir.Expr) (v value.Value, known bool) {
 	if e == nil || ir.ReachesOp(e, ir.OpPowerSet, ir.OpFuncSet, ir.OpRecordSet, ir.OpProduct) {
 		return v, false
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	v, err := n.machine.Const(e)
 	return value.Keep(v), err == nil
 }
@@ -248,6 +252,7 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	for _, e := range m.edits {
 		cs.verdicts.ids[e] = idOf(e, m.texts[e], deployed)
 	}
+	cs.limits.name(cs.verdicts.ids, deployed)
 	if m.edits == nil && cs.all == nil && len(versions[0].Schema.Migrations) == len(versions[1].Schema.Migrations) {
 		// The versions are shown to agree in every state, on both sides of every limit.
 		cs.limits.needs, cs.scales.exposed, cs.scales.unseen = nil, nil, nil
@@ -388,16 +393,18 @@ func (cs *changes) unjudged() (reasons []string) {
 	for name := range cs.scales.unseen {
 		reasons = append(reasons, fmt.Sprintf("%s or a call of it changes, but no %s has it as it is deployed", name, models))
 	}
-	unreached := cs.limits.unreached()
-	if unseen := cs.verdicts.places(); reasons == nil && unreached == nil && unseen != nil {
-		return []string{fmt.Sprintf("%s, but no %s came to a state in which the versions store or send different things because of %s\n%s",
-			strings.Join(append(changed, "code changes"), ", "), models, strings.Join(unseen, ",\n  nor because of "), editAdvice)}
-	} else if reasons != nil || unreached == nil {
+	if reasons != nil {
 		return reasons
 	}
-	what := strings.Join(append(changed, "code that has a limit changes"), ", ")
-	return []string{fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n%s",
-		what, models, strings.Join(unreached, ",\n  nor at "), advice)}
+	if unreached := cs.limits.unreached(); unreached != nil {
+		reasons = append(reasons, fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n%s",
+			strings.Join(append(changed, "code that has a limit changes"), ", "), models, strings.Join(unreached, ",\n  nor at "), advice))
+	}
+	if unseen := cs.verdicts.places(); unseen != nil {
+		reasons = append(reasons, fmt.Sprintf("%s, but no %s came to a state in which the versions store or send different things because of %s\n%s",
+			strings.Join(append(changed, "code changes"), ", "), models, strings.Join(unseen, ",\n  nor because of "), editAdvice))
+	}
+	return reasons
 }
 
 const editAdvice = "let a client of the model send a request for which the change matters, or give the model's constants values " +

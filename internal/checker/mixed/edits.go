@@ -114,7 +114,7 @@ func (v *verdicts) places() (places []string) {
 		uses[v.ids[e]] = append(uses[v.ids[e]], text)
 	}
 	for id := range maps.Keys(uses) {
-		places = append(places, fmt.Sprintf("%s (edit %s)", slices.Min(uses[id]), id))
+		places = append(places, fmt.Sprintf("%s (id %s)", slices.Min(uses[id]), id))
 	}
 	return slices.Sorted(slices.Values(places))
 }

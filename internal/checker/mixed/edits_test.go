@@ -111,7 +111,7 @@ func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
 func TestAWaiverIsForTheEditsThatItNames(t *testing.T) {
 	t.Parallel()
 	respelt := []string{"r.body > 0", `r.body > 0 /\ applied >= 0`}
-	id := regexp.MustCompile(`\(edit (\w+)\)`).FindStringSubmatch(upgrade(t, bank(t), bank(t, respelt), false).Reason)[1]
+	id := regexp.MustCompile(`\(id (\w+)\)`).FindStringSubmatch(upgrade(t, bank(t), bank(t, respelt), false).Reason)[1]
 	waiving := func(edits ...[]string) mixed.Version {
 		v := bank(t, edits...)
 		v.Project.Waivers = []project.Waiver{{Name: "edits " + id, Reason: "no count is negative"}}
@@ -122,6 +122,17 @@ func TestAWaiverIsForTheEditsThatItNames(t *testing.T) {
 	requireVerdict(t, bank(t), waiving(respelt, []string{"Either node", "\n\nEach node"}), explore.OK, "")
 	requireVerdict(t, bank(t), waiving(respelt, doubled), explore.Incomplete, "because of bank.tla:10")
 	requireVerdict(t, bank(t), waiving([]string{"r.body > 0", `r.body > 0 /\ applied + 1 >= 0`}), explore.Incomplete, "because of bank.tla")
+}
+
+// A waiver for a limit is for one change, so it does not cover a slip beside that.
+func TestAWaiverForALimitLapsesWithAnyOtherEdit(t *testing.T) {
+	t.Parallel()
+	const capped = "Least(last, 500)"
+	old, next := tickets{}.build(t, ""), tickets{peek: capped + " + 1"}.build(t, "")
+	id := regexp.MustCompile(`limit 500.*\(id (\w+)\)`).FindStringSubmatch(upgrade(t, old, next, false).Reason)[1]
+	waiver := "[[waive]]\nname = 'edits " + id + "'\nreason = 'a peek may show less'\n"
+	requireVerdict(t, old, tickets{peek: capped + " + 1"}.build(t, waiver), explore.OK, "")
+	requireVerdict(t, old, tickets{peek: capped + " + 1", take: "last := Least(last + 1, 500);"}.build(t, waiver), explore.Incomplete, "limit 500")
 }
 
 // An old node would fail its assertion on "empty", but its gateway has no such command.

@@ -16,8 +16,10 @@ import (
 // need is a jump that a search must cross.
 type need struct {
 	*jump
-	side  int
-	grade grade
+	side     int
+	grade    grade
+	id       string // by which a waiver names it
+	isWaived bool
 	// rivals are the jumps of each version that have its operands or its effects. It may come before or after them.
 	rivals pair[[]*jump]
 
@@ -215,7 +217,7 @@ func (l *limits) record(sightings []*sighting, hasEnoughNodes bool) {
 func (n *need) isJudged() bool {
 	isDead := n.isModelled && !n.isEvaluated
 	switch {
-	case n.isCrossed:
+	case n.isCrossed || n.isWaived:
 		return true
 	case n.grade == inLimits:
 		return isDead && n.isScaled && !n.hasChangedLimit()
@@ -230,7 +232,7 @@ func (l *limits) unreached() []string {
 	places := map[string]bool{}
 	for _, n := range l.needs {
 		if !n.isJudged() {
-			places[n.String()+pair[string]{", in the old version", ""}[n.side]] = true
+			places[fmt.Sprintf("%s%s (id %s)", n, pair[string]{", in the old version", ""}[n.side], n.id)] = true
 		}
 	}
 	return slices.Sorted(maps.Keys(places))

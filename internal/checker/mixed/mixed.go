@@ -105,8 +105,8 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 		return &s.Report, nil // a restart
 	}
 	s.changes = changesBetween(s.versions, pair[*nodeCode]{before, now})
-	s.changes.verdicts.waive(next.Project)
-	s.changes.verdicts.waive(old.Project) // for the way back
+	s.changes.waive(next.Project)
+	s.changes.waive(old.Project) // for the way back
 	if opts.Reverses {
 		clear(s.changes.verdicts.unseen)
 	}

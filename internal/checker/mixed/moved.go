@@ -1,6 +1,7 @@
 package mixed
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/front/diag"
@@ -8,7 +9,7 @@ import (
 )
 
 // Code that has moved, or that works on converted data, differs at once, and that says nothing of a change within it.
-// So each computation that comes without a partner is compared with each that goes without one, on the same operands.
+// So each computation that comes without a partner is compared with those like it that go without one, on the same operands.
 // This file makes an edit of each such pair. A pair of strangers costs little: any search sees that they differ.
 
 // computation is an expression without its operands, which are the values that it takes from names and variables.
@@ -117,7 +118,30 @@ func (m *merger) pairStrays(codes pair[*nodeCode]) {
 	}
 }
 
-// pairStray lets each computation that is gone stand in for a new one, unless one of them is the same.
+// mostPartners bounds the pairs of one computation. With all, a design that has been rewritten has tens of thousands.
+const mostPartners = 2
+
+// likeness is the share of their operators and constants that two computations have in common.
+func (c computation) likeness(other computation) float64 {
+	var counts pair[map[uint64]int]
+	var all, common int
+	for side, e := range []*ir.Expr{c.Expr, other.Expr} {
+		counts[side] = map[uint64]int{}
+		ir.Walk(e, func(e *ir.Expr) bool {
+			if e.Op != ir.OpBound {
+				counts[side][textOf(&ir.Expr{Op: e.Op, Int: e.Int, Str: e.Str, Def: e.Def})]++
+				all++
+			}
+			return true
+		})
+	}
+	for word, n := range counts[0] {
+		common += min(n, counts[1][word])
+	}
+	return float64(common) / float64(all)
+}
+
+// pairStray lets the computations that are gone and most like a new one stand in for it, unless one of them is the same.
 func (m *merger) pairStray(s stray, now computation, gone []computation) {
 	gone = slices.DeleteFunc(slices.Clone(gone), func(old computation) bool {
 		return len(old.holes) != len(now.holes) || slices.Contains(comparing, old.Op) != slices.Contains(comparing, now.Op)
@@ -128,7 +152,11 @@ func (m *merger) pairStray(s stray, now computation, gone []computation) {
 		}
 	}
 	m.way = s.way
-	for _, old := range gone {
+	slices.SortStableFunc(gone, func(a, b computation) int { return cmp.Compare(now.likeness(b), now.likeness(a)) })
+	for _, old := range gone[:min(len(gone), mostPartners)] {
+		if now.likeness(old) == 0 {
+			break
+		}
 		e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, textOf(old.Expr), textOf(now.Expr))
 		*s.merged = *operation(ir.OpIf, m.undone(e), now.filled(m.old.expr(old.Expr), now.operands), new(*s.merged))
 	}

@@ -18,7 +18,7 @@ func TestAMigrationReadsOnlyItsNodesParts(t *testing.T) {
 		next := versionOf(t, "testdata/branches", "[[migration]]\nname = 'move'\nforward.held = '[s \\in {1, 2} |-> "+part+"]'\n")
 		for _, stop := range []bool{false, true} {
 			r := upgrade(t, old, next, stop)
-			if safe && r.Verdict != explore.OK || !safe && (!r.Violation() || !strings.Contains(r.Result.String(), "another node's part")) {
+			if safe && r.Verdict != explore.OK || !safe && (!r.Violation() || !strings.Contains(r.String(), "another node's part")) {
 				t.Errorf("%s, with stop = %v, gives %s", part, stop, r.Result)
 			}
 		}

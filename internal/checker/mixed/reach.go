@@ -3,6 +3,7 @@ package mixed
 import (
 	"maps"
 	"math/big"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -33,11 +34,18 @@ type influence map[string]marks
 // mostFields bounds the depth of a part.
 const mostFields = 4
 
+var noEdits = new(big.Int)
+
+// union gives one of the sets if that has the others. None is ever changed.
 func union(sets ...*big.Int) *big.Int {
-	all := new(big.Int)
+	all := noEdits
 	for _, set := range sets {
-		if set != nil {
-			all.Or(all, set)
+		switch {
+		case set == nil || set == all || set.Sign() == 0:
+		case all == noEdits:
+			all = set
+		default:
+			all = new(big.Int).Or(all, set)
 		}
 	}
 	return all
@@ -63,6 +71,9 @@ func (f influence) add(g influence, rename func(part string) (string, bool)) inf
 }
 
 func (f influence) and(g influence) influence {
+	if len(f) == 0 {
+		return g
+	}
 	return f.add(g, func(part string) (string, bool) { return part, true })
 }
 
@@ -93,8 +104,8 @@ func (f influence) cause() *big.Int {
 func (f influence) size() (size int) {
 	for _, m := range f {
 		for _, set := range m {
-			for i := range set.BitLen() {
-				size += int(set.Bit(i))
+			for _, word := range union(set).Bits() {
+				size += bits.OnesCount(uint(word))
 			}
 		}
 	}
@@ -154,7 +165,7 @@ func (m *merger) claims(sent []*ir.Var) map[edit][]target {
 }
 
 func editsIn(number int) influence {
-	return influence{}.and(influence{"": {asValue: new(big.Int).SetBit(new(big.Int), number, 1)}})
+	return influence{"": {asValue: new(big.Int).SetBit(new(big.Int), number, 1)}}
 }
 
 func (t *tracer) step(step *ir.Step) {
@@ -260,12 +271,14 @@ func (t *tracer) conditional(s *ir.If) {
 
 // caused is a value that a statement gives, under the conditions above it.
 func (t *tracer) caused(f influence) influence {
+	all := noEdits
 	for _, c := range t.causes {
-		if c.edits.Sign() != 0 {
-			f = f.and(influence{"": {asCause: c.edits}})
-		}
+		all = union(all, c.edits)
 	}
-	return f
+	if all == noEdits {
+		return f
+	}
+	return f.and(influence{"": {asCause: all}})
 }
 
 func (t *tracer) write(s *ir.Write) {

@@ -3,6 +3,7 @@ package mixed
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"instep/internal/front/ir"
@@ -16,7 +17,7 @@ func idOf(e edit, texts pair[uint64], codes pair[*nodeCode]) string {
 	for side, u := range e {
 		sum += hashOf(codes[side].line(u), texts[side])
 	}
-	return fmt.Sprintf("%08x", uint32(hashOf("", sum)))
+	return shortID(hashOf("", sum))
 }
 
 // line is the words of the line on which a use is.
@@ -35,12 +36,26 @@ func (m *merger) textsOf(side int, body []ir.Stmt) (digest uint64) {
 	return digest
 }
 
-// waive gives up the edits that a design names.
-func (v *verdicts) waive(p *project.Project) {
+// name gives each need an id. That follows from its place and from all the edits, so it lapses if anything else changes too.
+func (l *limits) name(edits map[edit]string, codes pair[*nodeCode]) {
+	change := hashOf(fmt.Sprint(slices.Compact(slices.Sorted(maps.Values(edits)))))
+	for _, n := range l.needs {
+		n.id = shortID(hashOf(codes[n.side].line(use{}.at(n.site.pos)), change, uint64(n.farthest().number)))
+	}
+}
+
+func shortID(digest uint64) string { return fmt.Sprintf("%08x", uint32(digest)) }
+
+// waive gives up the edits and the limits that a design names.
+func (cs *changes) waive(p *project.Project) {
+	var ids []string
 	for _, w := range p.Waivers {
-		ids, isForEdits := strings.CutPrefix(w.Name, project.EditsWaiver)
-		for id := range strings.FieldsSeq(ids) {
-			maps.DeleteFunc(v.unseen, func(e edit, _ []target) bool { return isForEdits && v.ids[e] == id })
+		if named, ok := strings.CutPrefix(w.Name, project.EditsWaiver); ok {
+			ids = append(ids, strings.Fields(named)...)
 		}
+	}
+	maps.DeleteFunc(cs.verdicts.unseen, func(e edit, _ []target) bool { return slices.Contains(ids, cs.verdicts.ids[e]) })
+	for _, n := range cs.limits.needs {
+		n.isWaived = n.isWaived || slices.Contains(ids, n.id)
 	}
 }

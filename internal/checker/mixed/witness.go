@@ -31,6 +31,10 @@ type witness struct {
 	// others has, for each edit and variable, a value that it would have without the edit, by the digest of one that it has.
 	others map[int]map[*ir.Var]map[uint64]value.Value
 
+	read      []*ir.Var        // by the merged program
+	isIndexed map[*ir.Var]bool // as a resource, of which a process reads its own part
+	tried     map[uint64]bool  // digests of the trials that have been made
+
 	undo  int          // the number of an edit, undoAll or undoNone
 	asked map[int]bool // the edits that a step has come to
 }
@@ -39,6 +43,9 @@ const undoNone, undoAll = -1, -2
 
 // mostOthers bounds the values of one variable that are followed for one edit.
 const mostOthers = 1 << 12
+
+// mostTried bounds the trials that are remembered.
+const mostTried = 1 << 20
 
 // move is the steps of one process.
 type move struct {
@@ -53,6 +60,7 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 	}
 	w := &witness{merger: cs.merge(models), verdicts: cs.verdicts, isFinal: isFinal, hasEnoughNodes: hasEnoughNodes}
 	w.others = map[int]map[*ir.Var]map[uint64]value.Value{}
+	w.tried, w.isIndexed = map[uint64]bool{}, map[*ir.Var]bool{}
 	w.asked, w.variables = map[int]bool{}, map[string]*ir.Var{}
 	w.isUndone = func(number int) bool {
 		w.asked[number] = true
@@ -60,11 +68,17 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 	}
 	machine := eval.New(w.design).Machine()
 	for _, p := range w.design.Processes {
+		for _, view := range p.Views {
+			w.isIndexed[view.Var] = view.Indexed && view.Standard
+		}
 		for _, self := range idsOf(models[1], p) {
 			w.moves = append(w.moves, move{machine.Instance(p, self), self})
 		}
 	}
 	for _, v := range w.design.Vars {
+		if v == w.clock || w.isRelevant(v) {
+			w.read = append(w.read, v)
+		}
 		w.variables[w.nameOf(v)] = v
 		w.isShown = append(w.isShown, w.shown[w.nameOf(v)])
 	}
@@ -162,18 +176,49 @@ func (w *witness) see(variables value.Value) value.Value {
 	return value.True
 }
 
+// viewOf is a digest of what a process can read in a state. Most steps of a search leave that as it was.
+func (w *witness) viewOf(state eval.State, self value.Value) uint64 {
+	view := self.Digest()
+	for _, v := range w.read {
+		held := state[v.Index]
+		if (v.PerSelf || v == w.clock || w.isIndexed[v]) && held.IsFunc() && !self.IsNone() && held.Index(self) >= 0 {
+			held = held.Items()[held.Index(self)]
+		}
+		view = hashOf("", view, held.Digest())
+	}
+	return view
+}
+
+// isUntried reports whether this is the first call with a key.
+func (w *witness) isUntried(key uint64) bool {
+	if len(w.tried) >= mostTried {
+		clear(w.tried)
+	}
+	wasTried := w.tried[key]
+	w.tried[key] = true
+	return !wasTried
+}
+
 // try looks at what some edits do to one move from one state.
 func (w *witness) try(m move, state eval.State, wanted []int) {
-	clear(w.asked)
-	now := w.take(m, state, undoNone)
-	asked := maps.Clone(w.asked)
-	var old *successors
+	view := w.viewOf(state, m.self)
+	var now, old *successors
+	var asked map[int]bool
+	if w.isUntried(view) {
+		clear(w.asked)
+		now = w.take(m, state, undoNone)
+		asked = maps.Clone(w.asked)
+	}
 	for _, number := range wanted {
 		for v, others := range w.others[number] {
-			if other, ok := others[ownPart(state, v, m.self).Digest()]; ok {
-				without := w.take(m, withOwnPart(state, v, m.self, other), undoNone)
-				w.weigh(number, m, now, without, without)
+			other, ok := others[ownPart(state, v, m.self).Digest()]
+			if !ok || !w.isUntried(hashOf(v.Name, view, uint64(number), other.Digest())) {
+				continue
+			} else if now == nil {
+				now = w.take(m, state, undoNone)
 			}
+			without := w.take(m, withOwnPart(state, v, m.self, other), undoNone)
+			w.weigh(number, m, now, without, without)
 		}
 		// What a constant does in the new version, that version's own checks show. It must be seen while a node is still old.
 		if !asked[number] || w.ofConstants[number] && !fault.RunsOld(state[w.clock.Index], m.self) {
