@@ -1,13 +1,26 @@
-# `up` called the change from release 0.2.0's store unsafe, for an error in the model
+# The checked upgrade from an earlier release's store was refused
 
-**Found by** an independent tester (a model). Old steps filled the ghost `chosen` in its old form, and the new `StoreAt` failed on it. `up kv` exited with 1, although no stored data was involved.
+**Found by** an independent tester (a model). Old steps filled the ghost `chosen` in its old form, and the new `StoreAt` failed on it. `up kv` on 0.2.0's store exited with 1, although no stored data was involved.
+Later the upgrade from the last release exited with 3 too, since the store had gained a limit that no model crossed, and no test took that way.
 
-**Cause.** Any error of evaluation in a mixed model counted as a violation.
+**Cause.** Any error of evaluation in a mixed model counted as a violation. And each change of the store can break the check of an upgrade to it, unnoticed.
 
 **Fix.** An error counts only in code that nodes or migrations run. One in a property, a ghost or a client gives `incomplete`, with its place.
+CI now checks the upgrades from 0.3.0 and from the release after it. Writing that test found three faults in the store's newest changes:
 
-**Test.** `TestAnErrorInAPropertyIsNoViolation`.
+- Its level was deployed as 1000, and an old design that today's tool compiles has room only for 0..63 in a report. It is 32.
+- Old nodes broke `ErasFollowByFacts`, which now allows for them.
+- `RetriesAreNotRefused` read an argument that 0.3.0's refusals lack.
 
-**What failed.** I let old steps fill their ghosts with the new design's operators of the same name, so that the change could pass. The search then broke `TablesFollowTheLog`, since 0.2.0 keeps no `asked`, and the change was called unsafe again. That was taken out.
+The store's blanket waivers are gone. It names each edit and limit that a search at `--effort 0.03` misses. From the last release those are 64 of 87 edits, and limits on 25 lines.
+That is most of the change, so these upgrades still rest mainly on the searches for violations. But an edit of your own, or a later one of the store, is no longer covered.
+Many of the limits are old ones. They count as changed because a new constant flows into a variable that they test.
 
-**What is left.** So that release's store still needs `--unchecked`, now after exit code 3. `e2e/release_test.go` still gives that flag for every release: a checked change of the store takes minutes of processor time.
+**Tests.** `TestAnErrorInAPropertyIsNoViolation`, and `internal/selftest/releases` with `-upgrades`, which takes about 18 minutes of processor time for each release.
+On five real nodes of the last release, `upgrade --check-only` passed in 30 minutes of processor time, with the search of the way back, which it refuses. The upgrade then kept the data.
+The lists for 0.3.0 needed a second round: a longer search missed two limits of `IsForeign` that a shorter one had crossed by luck.
+
+**What failed.** I let old steps fill their ghosts with the new design's operators of the same name, so that the change from 0.2.0 could pass. The search then broke `TablesFollowTheLog`, since 0.2.0 keeps no `asked`, and the change was called unsafe again. That was taken out.
+
+**What is left.** So 0.2.0's store still needs `--unchecked`, after exit code 3. It differs from today's in about a thousand edits.
+`e2e/release_test.go`, which opens the releases' data, gives that flag for all of them: the check is the other test's.

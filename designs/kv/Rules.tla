@@ -242,7 +242,7 @@ RetriesAreNotRefused ==
         LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
             used == StoreAt(chosen, applied[n]).used
         IN /\ \A a \in clients'[n].replies : Own(a) => ~IsOutOfMemory(a.body)
-           /\ (\E q \in Taken(n)' : Own(q) /\ q.cmd.op = "refused" /\ ~IsUnknown(SaysError(q.cmd.args[1]))) =>
+           /\ (\E q \in Taken(n)' : Own(q) /\ q.cmd.op = "refused" /\ \A i \in DOMAIN q.cmd.args : ~IsUnknown(SaysError(q.cmd.args[i]))) =>
                 /\ \A i \in DOMAIN used : used[i].id # r.body.id
                 /\ \A i \in applied[n] + 1..LogLast(log'[n]) : \A c \in Queued(CommandsOf(LogAt(log'[n], i))) : c.id # r.body.id]_clients
 

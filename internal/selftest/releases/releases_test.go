@@ -1,0 +1,71 @@
+package releases
+
+import (
+	"errors"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
+	"instep/internal/compile/build"
+	"instep/internal/model/project"
+	"instep/internal/selftest/known"
+)
+
+var (
+	upgrades = flag.Bool("upgrades", false, "check the upgrades from earlier releases")
+	effort   = flag.Float64("effort", 0.1, "as for instep upgrade")
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// store is a design as the releases' saved clusters deploy it.
+func store(t *testing.T, dir string) mixed.Version {
+	p, err := project.Open(dir)
+	must(t, err)
+	built, err := build.Source(t.Context(), build.Options{Project: p, Unchecked: true, Constants: map[string]string{"Replicas": "3"}})
+	must(t, err)
+	return mixed.Version{Project: p, Schema: built.Schema, Constants: built.Constants}
+}
+
+// from checks the upgrade from a release's store. A pass host by host stands for a full stop too.
+func from(t *testing.T, release string, opts mixed.Options) *mixed.Report {
+	if !*upgrades {
+		t.Skip("it runs with -upgrades")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, exec.Command("tar", "-xzf", "../../../e2e/testdata/releases/"+release+".tar.gz", "-C", dir, "--no-same-owner", "./design").Run())
+	report, err := mixed.Check(t.Context(), store(t, filepath.Join(dir, "design")), store(t, "../../../designs/kv"), opts)
+	must(t, err)
+	return report
+}
+
+func TestEarlierStoresPassTheCheckOfAnUpgrade(t *testing.T) {
+	for _, release := range []string{"0.3.0", "262fd4c"} {
+		t.Run(release, func(t *testing.T) {
+			if report := from(t, release, mixed.Options{Effort: *effort}); report.Verdict != explore.OK {
+				t.Errorf("the check gives %s", report.Result)
+			}
+		})
+	}
+}
+
+func TestTheStoreOfRelease020IsJudged(t *testing.T) {
+	report := from(t, "0.2.0", mixed.Options{Options: explore.Options{Workers: 1}, Effort: 0.01, Stop: true})
+	if report.Violation() {
+		t.Fatalf("the check gives %s", report.Result)
+	}
+	var wrong error
+	if report.Verdict != explore.OK {
+		wrong = errors.New(report.Reason)
+	}
+	known.Issue(t, "older-release-refused-as-unsafe", wrong)
+}
