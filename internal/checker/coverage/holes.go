@@ -88,9 +88,17 @@ func Find(p *project.Project, design *ir.Design, checks []Evidence) (*Report, er
 
 func (f *finder) add(pos diag.Pos, name, message, hint string) {
 	if !slices.ContainsFunc(f.holes, func(h Hole) bool { return h.Name == name }) {
-		waiver := fmt.Sprintf("\n[[waive]]\nname = %s\nreason = \"\"\n", project.Quote(name))
-		f.holes = append(f.holes, Hole{Pos: pos, Name: name, Message: message, Hint: hint, Waiver: waiver})
+		f.holes = append(f.holes, newHole(pos, name, message, hint))
 	}
+}
+
+func newHole(pos diag.Pos, name, message, hint string) Hole {
+	waiver := fmt.Sprintf("\n[[waive]]\nname = %s\nreason = \"\"\n", project.Quote(name))
+	return Hole{Pos: pos, Name: name, Message: message, Hint: hint, Waiver: waiver}
+}
+
+func (a Hole) compare(b Hole) int {
+	return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line), cmp.Compare(a.Col, b.Col), cmp.Compare(a.Name, b.Name))
 }
 
 // config is the file to which a hint says to add something.
@@ -176,9 +184,7 @@ func (f *finder) findBranches() {
 			}
 		},
 	}.Rewrite(f.design, f.project.Settings)
-	slices.SortFunc(f.holes[first:], func(a, b Hole) int {
-		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line), cmp.Compare(a.Col, b.Col), cmp.Compare(a.Name, b.Name))
-	})
+	slices.SortFunc(f.holes[first:], Hole.compare)
 }
 
 // findBatch notes a read of batches that never gave two requests. It leaves s as it is.
@@ -232,7 +238,7 @@ func (f *finder) waive() *Report {
 	for _, w := range f.project.Waivers {
 		if i := slices.IndexFunc(f.holes, func(h Hole) bool { return h.Name == w.Name }); i >= 0 {
 			f.holes = slices.Delete(f.holes, i, i+1)
-		} else if !strings.HasPrefix(w.Name, project.EditsWaiver) {
+		} else if !strings.HasPrefix(w.Name, project.EditsWaiver) && !strings.HasPrefix(w.Name, splitsPrefix) {
 			f.notes = append(f.notes, fmt.Sprintf("%s waives what needs no waiver: %s", project.FileName, w.Name))
 		}
 	}

@@ -27,6 +27,7 @@ type Probes struct {
 // event is something that a check may do. One of its fields is set.
 type event struct {
 	branch  compiled.Branch
+	outcome outcome
 	batch   diag.Pos // of a read that gave two requests or more
 	restart string   // the first process of the node
 	fault   string   // the name of a fault that the configuration allows

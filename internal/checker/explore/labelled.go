@@ -20,6 +20,8 @@ type Graph struct {
 	Labels  []value.Value
 	// Failure is the nearest step that could not be evaluated, if any. The graph lacks such steps.
 	Failure *Result
+	// Hit lists the probes that the search hit.
+	Hit []int
 
 	model        *model
 	store        *store
@@ -67,6 +69,7 @@ func Labelled(ctx context.Context, d *ir.Design, opts Options) (*Graph, error) {
 	case err != nil:
 		return nil, err
 	case g != nil:
+		g.Hit = g.model.prog.Hit()
 		return g, nil
 	case r.Violation():
 		return nil, r.Errors

@@ -1,11 +1,13 @@
 package split
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"instep/internal/checker/coverage"
 	"instep/internal/checker/explore"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
@@ -17,6 +19,7 @@ type models struct {
 	*judge
 	config   string
 	design   *ir.Design
+	probes   *coverage.Probes
 	bounds   fault.Bounds
 	stranger *fault.Stranger
 }
@@ -31,7 +34,7 @@ func (j *judge) judgeWithin(config string) error {
 	if err != nil {
 		return err
 	}
-	m := &models{judge: j, config: config, design: d}
+	m := &models{judge: j, config: config, design: d, probes: j.ways.Probe(d, config)}
 	if m.bounds, err = fault.BoundsOf(d); err != nil {
 		return err
 	}
@@ -145,12 +148,18 @@ func (m *models) refuseHistory(split *graph, history []string) {
 
 func (m *models) noteHardCases(split *graph) {
 	pipelined := split.pipelined()
+	isHard := false
 	for _, c := range slices.Concat(m.cases...) {
-		if c.config == "" && c.occursIn(m.ctx, split) {
-			c.config = m.config
+		if (c.config == "" || !isHard) && c.occursIn(m.ctx, split) {
+			c.config = cmp.Or(c.config, m.config)
+			isHard = true
 		}
 		if c.pipelined == "" && c.meets(split, pipelined) {
 			c.pipelined = m.config
 		}
+	}
+	// A branch that ran only where no split could matter has not been judged.
+	if isHard {
+		m.evidence = append(m.evidence, coverage.Evidence{Probes: m.probes, Hit: split.Hit})
 	}
 }

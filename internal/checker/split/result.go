@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep/internal/checker/coverage"
 	"instep/internal/checker/explore"
 	"instep/internal/front/diag"
 )
@@ -37,7 +38,9 @@ type Result struct {
 	Reason      string       `json:"reason,omitempty"`
 	Splits      []Split      `json:"splits"`
 	Comparisons []Comparison `json:"comparisons,omitempty"`
-	// Notes names the comparisons that were left out.
+	// Unrun is the compiled code that no comparison ran, and that has no waiver.
+	Unrun []coverage.Hole `json:"unrun,omitempty"`
+	// Notes names the comparisons and the branches that were left out.
 	Notes []string `json:"notes,omitempty"`
 	// History is what clients saw in the split model only, and Trace is the steps
 	// to it. If Errors is set, Trace leads to that failure instead.
@@ -112,6 +115,9 @@ func (r *Result) String() string {
 	}
 	for _, s := range slices.SortedStableFunc(slices.Values(r.Splits), func(a, b Split) int { return a.Pos.Line - b.Pos.Line }) {
 		fmt.Fprintf(&b, "%s: %s (%s): %s\n", s.Pos, s.Kind, s.Name, s.outcome())
+	}
+	if len(r.Unrun) > 0 {
+		fmt.Fprintf(&b, "%s\n", &coverage.Report{Holes: r.Unrun})
 	}
 	b.WriteString(string(r.Verdict))
 	if r.Reason != "" {

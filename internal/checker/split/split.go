@@ -2,7 +2,8 @@
 // unsplit and the split model, and shows that each history that clients can see
 // in the second is also one of the first (history.go, compare.go), with the design's
 // clients and with one that may do anything (stranger.go). That is evidence only if
-// the bounds let each split meet the case in which it could matter (hard.go).
+// the bounds let each split meet the case in which it could matter (hard.go),
+// and only for the code that ran there (branches.go).
 package split
 
 import (
@@ -12,6 +13,7 @@ import (
 	"slices"
 
 	"instep/internal/checker/check"
+	"instep/internal/checker/coverage"
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
@@ -65,6 +67,8 @@ type judge struct {
 	opts     Options
 	declared []fault.Declaration // in the compiled design
 	cases    [][]*hardCase       // for each declared split, which come first in Splits
+	ways     *coverage.Ways
+	evidence []coverage.Evidence
 }
 
 // Check judges every split of the design. An error means that the input is at fault.
@@ -93,6 +97,7 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 		j.giveUp(reason)
 		return j.Result, nil
 	}
+	j.ways = coverage.WaysOf(d, p.Settings, j.isSplit)
 	for _, config := range opts.configs(p) {
 		if err := j.judgeWithin(config); ctx.Err() != nil {
 			j.giveUp(context.Cause(ctx).Error())
@@ -104,7 +109,10 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 		}
 	}
 	j.conclude()
-	return j.Result, nil
+	if j.Verdict == Pass && len(j.cases) > 0 {
+		err = j.requireBranches(d)
+	}
+	return j.Result, err
 }
 
 // unseenClients says why a history would lack something that clients can see. It is empty if they have only standard ports.
@@ -208,6 +216,9 @@ func (r *Result) Err() error {
 		return &Failure{r.Verdict, r.Reason}
 	}
 	last := len(errs) - 1
+	for _, h := range r.Unrun {
+		errs[last] = errs[last].Notef(h.Pos, "%s", h.Message)
+	}
 	errs[last] = errs[last].Notef(diag.Pos{}, "%s", r.Reason).
 		Notef(diag.Pos{}, "instep split shows the details; --no-split builds the design without its splits")
 	return &Failure{r.Verdict, errs.Error()} // not a diag.List, which would mean bad input
