@@ -15,6 +15,8 @@ import (
 	"time"
 
 	goredis "github.com/redis/go-redis/v9"
+
+	"instep/internal/selftest/known"
 )
 
 var isOneMoment = regexp.MustCompile(`"one_moment": ?true`)
@@ -161,4 +163,40 @@ func TestAKeyInTheWrongGroupIsReported(t *testing.T) {
 	if _, said := instep(t, 2, "restore", file, "--dir", c.Dir); !strings.Contains(said, fmt.Sprintf("%q in two parts", far)) {
 		t.Errorf("restore said %s", said)
 	}
+}
+
+func TestABackupsMomentOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	c := upStore(t, 1)
+	db, ctx := c.patientClient(), t.Context()
+	var cursor any
+	// ask runs commands on one connection to the leader, and gives the last one's reply.
+	ask := func(commands ...[]any) (reply any, err error) {
+		leader, err := db.MasterForKey(ctx, "key")
+		if err != nil {
+			return nil, err
+		}
+		conn := leader.Conn()
+		defer func() { _ = conn.Close() }()
+		for _, command := range commands {
+			if reply, err = conn.Do(ctx, command...).Result(); err != nil {
+				return nil, err
+			}
+		}
+		return reply, nil
+	}
+	insist(t, db, func() (err error) {
+		cursor, err = ask([]any{"BACKUP.HOLD"}, []any{"BACKUP.RELEASE"})
+		return err
+	})
+	c.killLeader()
+	var wrong error
+	insist(t, db, func() error {
+		_, err := ask([]any{"BACKUP.PAGE", cursor})
+		if goredis.HasErrorPrefix(err, "the backup was interrupted") {
+			wrong, err = err, nil
+		}
+		return err
+	})
+	known.Issue(t, "a-backup-does-not-outlive-a-leader", wrong)
 }

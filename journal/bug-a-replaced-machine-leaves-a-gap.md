@@ -11,7 +11,7 @@ Both said "its disk was replaced, and no copy shows where it ended". There were 
 
 The first was seen in the copies' status files. The second and third were inferred from the second run's logs, and shown by their tests.
 
-**Afterwards,** a run with 21 replacements about 7 s apart passed.
+**Afterwards,** a run with 21 replacements about 7 s apart passed, and so did one with four, an upgrade from commit 262fd4c and its reversal.
 
 **Left.** Before the fixes, 33 replacements about 2 s apart had many gaps, and that was not run again. A disk that is lost within seconds of its checker can still leave one.
 

@@ -70,3 +70,16 @@ func TestAMapWithTwoNodesOfAGroupCountsItOnce(t *testing.T) {
 	}
 	known.Issue(t, "two-masters-count-a-group-twice", wrong)
 }
+
+// The node reads in order, so whatever is let through at once comes before the next small request.
+func TestReadsOfALargeValueThatHasNotBeenSeenArePaced(t *testing.T) {
+	r := newRig("")
+	for range 3000 {
+		r.door.accept(r).Received([]byte("get b\n"))
+	}
+	var wrong error
+	if taken := len(r.take()); taken > window/MaxValue {
+		wrong = fmt.Errorf("the node was given %d reads at once, each of which may be of %d bytes", taken, MaxValue)
+	}
+	known.Issue(t, "unseen-large-reads-stall-a-group", wrong)
+}
