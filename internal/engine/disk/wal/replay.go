@@ -25,8 +25,10 @@ type replay struct {
 	ours    bool // the segment being read is of this design
 
 	unflushed unflushed
-	tailFrom  int64 // the position of the first block that was read from the tail, or 0
-	damaged   []int // the segments whose damage was stepped over
+	shadowed  unflushed // the blocks that share a page with a shadow
+	flushedTo int64     // the blocks that end here or before are on disk
+	tailFrom  int64     // the position of the first block that was read from the tail, or 0
+	damaged   []int     // the segments whose damage was stepped over
 }
 
 // rebuilt is how far a node has come.
@@ -169,8 +171,9 @@ func (r *recovery) lastCheckpoint() (position int64) {
 	return position
 }
 
-// noteUnflushed keeps the block that was just read, until a later one shows that it was flushed.
-// That says nothing from the first block that only the tail has: those may have come from a copy, to an old disk.
+// noteUnflushed keeps the block that was just read, for as long as rewrite may have to write one of its pages.
+// A later block shows that it was flushed. That says nothing from the first block that only the tail has:
+// those may have come from a copy, to an old disk.
 func (r *recovery) noteUnflushed(in *record.Reader) error {
 	if r.tailFrom == 0 && in.InTail() {
 		r.tailFrom = in.Start
@@ -179,8 +182,14 @@ func (r *recovery) noteUnflushed(in *record.Reader) error {
 	if r.tailFrom > 0 {
 		flushed = min(flushed, r.tailFrom)
 	}
-	r.unflushed.dropUpTo(flushed)
-	if in.Place.Position <= flushed {
+	r.flushedTo = min(flushed, in.Place.Position)
+	r.unflushed.dropUpTo(flushed - pageSize)
+	isRecent := in.Place.Position > flushed-pageSize
+	isShadowed := slices.ContainsFunc(r.view.Shadows, func(s record.Shadow) bool {
+		pages := span{s.Offset, s.End()}.pages()
+		return s.Segment == in.Segment.Number && in.Offset() > pages.from && in.Start-in.Segment.Start.Position < pages.to
+	})
+	if !isRecent && !isShadowed {
 		return nil
 	}
 	bytes, err := in.Bytes()
@@ -188,7 +197,12 @@ func (r *recovery) noteUnflushed(in *record.Reader) error {
 	bytes = strings.Clone(bytes) // the reader writes over its own
 	b := rawBlock{segment: in.Segment.Number, offset: in.Start - in.Segment.Start.Position, end: in.Place.Position, bytes: bytes}
 	b.source, b.sourceOffset = in.Source()
-	r.unflushed.add(b)
+	if isRecent {
+		r.unflushed.add(b)
+	}
+	if isShadowed {
+		r.shadowed.add(b)
+	}
 	return err
 }
 

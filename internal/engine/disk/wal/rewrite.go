@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"math"
 
 	"instep/internal/engine/disk/record"
 )
@@ -19,7 +18,7 @@ func (r *recovery) voidTail() error {
 	in := r.reader
 	info, err := fs.Stat(r.Disk, record.SegmentName(in.Segment.Number))
 	if err == nil && !r.vouched && in.Offset()+int64(len(length)) <= info.Size() {
-		r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Offset(), bytes: length})
+		r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Offset(), end: in.Place.Position + int64(len(length)), bytes: length})
 	}
 	return err
 }
@@ -43,6 +42,8 @@ func (r *recovery) noteMended() error {
 // rewrite writes again the blocks that no flush is known to have covered, and what shadows have, and flushes them.
 // The segments lack those that were read from the tail. For the others a flush alone would not do: when one fails,
 // Linux marks its pages as clean and goes on showing them, so that later flushes succeed while the disk still lacks them.
+//
+// It writes only bytes of blocks whose sums the replay has checked. A second read of the disk could fail, or give others.
 func (r *recovery) rewrite() error {
 	err := r.closeFull() // of an earlier try
 	if err != nil {
@@ -50,11 +51,11 @@ func (r *recovery) rewrite() error {
 	}
 	for i, s := range r.kept {
 		used := r.endOf(i) - s.start
-		from, to := r.doubtful(s.number, used)
-		if r.endOf(i) < r.lastCheckpoint() && from >= to {
+		pages := r.doubtful(s.number, used)
+		if r.endOf(i) < r.lastCheckpoint() && pages == nil {
 			continue
 		}
-		if err := r.rewriteSegment(s.number, from, to, used); err != nil {
+		if err := r.rewriteSegment(s.number, pages, used); err != nil {
 			return err
 		}
 	}
@@ -64,24 +65,21 @@ func (r *recovery) rewrite() error {
 }
 
 // doubtful gives the whole pages of a segment that rewrite must write. The log has its first used bytes.
-func (r *recovery) doubtful(segment int, used int64) (from, to int64) {
-	from = math.MaxInt64
+func (r *recovery) doubtful(segment int, used int64) (pages []span) {
 	for _, b := range r.unflushed.blocks {
-		if b.segment == segment {
-			from = min(from, b.offset)
-			to = max(to, b.offset+b.length())
+		if b.segment == segment && b.end > r.flushedTo {
+			pages = append(pages, b.span().pages())
 		}
 	}
 	for _, s := range r.view.Of(segment) {
 		if s.Offset < used {
-			from = min(from, s.Offset)
-			to = max(to, min(s.End(), used))
+			pages = append(pages, span{s.Offset, min(s.End(), used)}.pages())
 		}
 	}
-	return from &^ (pageSize - 1), toPageEnd(to)
+	return joined(pages)
 }
 
-func (r *recovery) rewriteSegment(number int, from, to, used int64) error {
+func (r *recovery) rewriteSegment(number int, pages []span, used int64) error {
 	name := record.SegmentName(number)
 	info, err := fs.Stat(r.Disk, name)
 	if err != nil {
@@ -91,24 +89,26 @@ func (r *recovery) rewriteSegment(number int, from, to, used int64) error {
 	if err != nil {
 		return err
 	}
+	blocks := r.blocksOf(number)
+	spans := common(pages, blocks.known(used))
+	size := info.Size()
+	for _, s := range spans {
+		size = max(size, s.to)
+	}
 	// The flush after the boots also truncates it, once the next header is on disk.
-	r.full = append(r.full, fullSegment{f, used, max(to, info.Size()) > toPageEnd(used)})
-	if from >= to {
+	r.full = append(r.full, fullSegment{f, used, size > toPageEnd(used)})
+	if spans == nil {
 		return r.syncSegment(f)
 	}
-	blocks := r.unflushed.of(number, r.view)
-	for ; from < to; from += rewritePiece {
-		piece := make([]byte, min(to-from, rewritePiece))
-		stored, err := record.ReadRange(r.view, name, from, min(from+int64(len(piece)), used))
-		if err != nil {
-			return err
-		}
-		copy(piece, stored)
-		if err := blocks.cover(piece, from); err != nil {
-			return err
-		}
-		if err := r.overwrite(f, record.Shadow{Segment: number, Branch: r.branchOf(number), Offset: from, Bytes: piece}); err != nil {
-			return err
+	for _, s := range spans {
+		for from := s.from; from < s.to; from += rewritePiece {
+			piece := make([]byte, min(s.to-from, rewritePiece))
+			if err := blocks.cover(piece, from); err != nil {
+				return err
+			}
+			if err := r.overwrite(f, record.Shadow{Segment: number, Branch: r.branchOf(number), Offset: from, Bytes: piece}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -59,15 +60,31 @@ func (u *unflushed) dropUpTo(flushed int64) {
 
 func (b rawBlock) length() int64 { return max(b.size, int64(len(b.bytes))) }
 
-// segmentBlocks goes through the unflushed blocks of one segment.
+func (b rawBlock) span() span { return span{b.offset, b.offset + b.length()} }
+
+// segmentBlocks goes through the blocks of one segment that recovery has kept.
 type segmentBlocks struct {
 	disk    fs.FS
 	left    []rawBlock
 	current record.Shadow // the last that was loaded
 }
 
-func (u *unflushed) of(segment int, disk fs.FS) *segmentBlocks {
-	return &segmentBlocks{disk: disk, left: slices.DeleteFunc(slices.Clone(u.blocks), func(b rawBlock) bool { return b.segment != segment })}
+func (r *recovery) blocksOf(segment int) *segmentBlocks {
+	blocks := slices.DeleteFunc(slices.Concat(r.shadowed.blocks, r.unflushed.blocks), func(b rawBlock) bool { return b.segment != segment })
+	slices.SortStableFunc(blocks, func(a, b rawBlock) int { return cmp.Compare(a.offset, b.offset) })
+	return &segmentBlocks{disk: r.view, left: slices.CompactFunc(blocks, func(a, b rawBlock) bool { return a.span() == b.span() })}
+}
+
+// known gives the parts of the segment that the blocks fill. The log has its first used bytes, and zeros fill its last page.
+func (s *segmentBlocks) known(used int64) (spans []span) {
+	for _, b := range s.left {
+		part := b.span()
+		if part.to >= used {
+			part.to = toPageEnd(part.to)
+		}
+		spans = append(spans, part)
+	}
+	return joined(spans)
 }
 
 // cover puts the blocks' bytes in their places in a piece of the segment. Each piece must follow the last.
