@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"instep/internal/engine/process/deploy"
 )
@@ -35,6 +38,7 @@ func isForeign(term, own int64) bool {
 }
 
 // beginEras gives each group the first term of a new era. That is beyond all that its nodes which answer, or this folder, know of.
+// It refuses a group whose nodes are in eras that cannot be ordered.
 func (f *Folder) beginEras(nodes []Node, groups []int) (map[int]int64, error) {
 	name := filepath.Join(f.Dir, eraFile)
 	begun := map[int]int64{}
@@ -50,6 +54,9 @@ func (f *Folder) beginEras(nodes []Node, groups []int) (map[int]int64, error) {
 		reached[n.Group] = max(reached[n.Group], n.term)
 	}
 	for _, g := range groups {
+		if err := requireOneHistory(nodes, g, begun[g]); err != nil {
+			return nil, err
+		}
 		run := max(reached[g], begun[g])/runTerms + 1
 		if run > mostRuns {
 			return nil, fmt.Errorf("group %d has been trusted %d times, and has no term left", g, mostRuns)
@@ -65,6 +72,32 @@ func (f *Folder) beginEras(nodes []Node, groups []int) (map[int]int64, error) {
 		return nil, err
 	}
 	return begun, deploy.WriteFile(name, append(text, '\n'), 0o600)
+}
+
+// requireOneHistory refuses unless each era that a group's nodes are in names the one below it. A new era brings all of
+// them into one election, which goes by the numbers of terms, and only along such links is the higher also the later.
+// last is the era that this folder began last.
+func requireOneHistory(nodes []Node, group int, last int64) error {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Group != group || n.term < runTerms })
+	slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(a.term, b.term) })
+	var histories []string
+	known := ""
+	for i, n := range nodes {
+		if i == 0 || isForeign(n.term, nodes[i-1].term) {
+			histories = append(histories, fmt.Sprint("node ", n.ID))
+		} else {
+			histories[len(histories)-1] += fmt.Sprint(" and node ", n.ID)
+		}
+		if n.term/eraTerms == last/eraTerms {
+			known = fmt.Sprintf("; this folder's last run of trust began the history of node %d", n.ID)
+		}
+	}
+	if len(histories) <= 1 {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: earlier runs of trust have left group %d with different histories, and nothing shows which is the latest: that of %s\n"+
+		"    hint: keep one: stop the nodes of the others, empty their data folders, start them, and name them too%s",
+		group, strings.Join(histories, ", and that of "), known)
 }
 
 // isLeftOut reports whether a node and the leader that serves its group ignore each other.

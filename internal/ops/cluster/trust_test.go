@@ -144,6 +144,54 @@ func TestAnEarlierTrustDoesNotOverruleALaterOne(t *testing.T) {
 	expect(t, connect(t, f), "get k", "acknowledged")
 }
 
+// A node of a given-up era with higher terms answers when the group is trusted again.
+func TestTrustDoesNotChooseBetweenUnrelatedHistories(t *testing.T) {
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
+	for range 3 {
+		must(f.beginEras(nil, []int{0}))
+	}
+	trustOnly(t, f, []int{0, 1})
+	expect(t, connect(t, f), "set k given-up", "OK")
+	succeed(t, os.Remove(filepath.Join(f.Dir, eraFile)))
+	trustOnly(t, f, []int{1, 2}, 1, 2)
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	must(f.Down(t.Context()))
+	succeed(t, os.RemoveAll(f.WitnessDir()), f.Start(0), f.Start(1))
+	eventually(t, "two were unsure", func() bool {
+		nodes := f.Status(t.Context()).Nodes
+		return nodes[0].Unsure && nodes[1].Unsure
+	})
+	if err := f.Trust(t.Context(), []int{0, 1}); err == nil || !strings.Contains(err.Error(), "last run of trust began the history of node 1") {
+		t.Fatalf("trust gave %v", err)
+	}
+	trustOnly(t, f, []int{0, 1}, 0)
+	expect(t, connect(t, f), "get k", "acknowledged")
+}
+
+func TestErasAreOneHistoryIfEachNamesTheOneBefore(t *testing.T) {
+	era := func(run, parent, tag int64) int64 { return run*runTerms + (parent*eraTags+tag)*eraTerms }
+	a := era(1, 0, 11)
+	for name, c := range map[string]struct {
+		terms   []int64
+		refused bool
+	}{
+		"one era, and none": {[]int64{a + 9, 0, a, 7}, false},
+		"a chain":           {[]int64{era(3, 12, 13), a + 4, era(2, 11, 12)}, false},
+		"a missing link":    {[]int64{era(3, 12, 13), a}, true},
+		"a fork":            {[]int64{a, era(2, 11, 12), era(2, 11, 13)}, true},
+		"two first runs":    {[]int64{a, era(1, 0, 12)}, true},
+	} {
+		nodes := []Node{{Group: 1, term: era(9, 98, 99)}}
+		for _, term := range c.terms {
+			nodes = append(nodes, Node{term: term})
+		}
+		f := &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}}
+		if _, err := f.beginEras(nodes, []int{0}); (err != nil) != c.refused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 // Only the folder remembers the first run, and a node that was in it and missed the second catches up by itself.
 func TestANodeFollowsATrustThatKnewOfItsOwn(t *testing.T) {
 	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
