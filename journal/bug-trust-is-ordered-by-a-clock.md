@@ -14,4 +14,4 @@ It ignores any other higher term. So the majority that `trust` gathered keeps it
 
 **Cost.** A node that has missed two runs, or whose run the next knew nothing of, needs its disk emptied. A group can be trusted 900 times.
 
-**Left.** Two unconnected runs draw the same tag once in 9,999 times. Hosts of other groups that remember a leader of the higher era name it in slot maps until they are all restarted; that was read, and not tried.
+**Left.** Two unconnected runs draw the same tag once in 9,999 times. A tester then found two more bugs, in [a third run](bug-a-third-trust-revives-a-given-up-era.md) and in [the hints](bug-hosts-point-to-a-given-up-leader.md).

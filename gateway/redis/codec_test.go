@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/gateway/jsonport"
 	"instep/internal/engine/clients/port"
@@ -120,6 +121,28 @@ func TestAPlainRedirectSaysNothingOfRequestsThatTheNodeHas(t *testing.T) {
 	r.expect(t, "-"+errOvertaken+"\r\n-"+errOutcome+"\r\n"+moved)
 	if requests, _ := r.Requests(); len(requests) > 0 {
 		t.Fatal("a request that came after a redirect reached the node")
+	}
+}
+
+func TestOnlyALeaderThatGoesOnServingOverrulesAHigherTerm(t *testing.T) {
+	r := bankRig()
+	r.router.hints.Announce(0, 2, 700)
+	serving := port.Status{Role: port.Leader, Serving: true, Term: 5}
+	for i, step := range []struct {
+		wait   time.Duration
+		status port.Status
+		want   int64
+	}{
+		{time.Minute, serving, 700},
+		{time.Second, serving, 700},
+		{time.Minute, port.Status{Role: port.Leader, Term: 5}, 700},
+		{time.Minute, serving, 700},
+		{time.Minute, serving, 5},
+	} {
+		r.after(step.wait, step.status)
+		if _, term := r.router.hints.Leader(0); term != step.want {
+			t.Fatalf("after step %d the hints have term %d", i, term)
+		}
 	}
 }
 

@@ -60,12 +60,13 @@ type Gateway struct {
 	suspect     *conn         // the connection that is being probed
 	suspectedAt time.Duration // workedAt, as of the last probe
 
-	status   port.Status
-	target   int           // the index of the node to which the group's clients are sent
-	followed int           // the index of the last other node that led
-	unsure   bool          // target is not known to lead
-	lostAt   time.Duration // since when
-	stopping bool
+	status     port.Status
+	target     int           // the index of the node to which the group's clients are sent
+	followed   int           // the index of the last other node that led
+	unsure     bool          // target is not known to lead
+	lostAt     time.Duration // since when
+	overruleAt time.Duration // see insist; 0 unless the hints contradict a serving leader
+	stopping   bool
 
 	// recent has lanes that were replied to, by the low bits of their ids. The map would cost three cache misses.
 	recent [64]*lane
@@ -134,6 +135,7 @@ func (g *Gateway) mayAnswer(e *entry) bool {
 // Tick implements port.Frontend.
 func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 	g.announce(status)
+	g.insist(status)
 	g.status = status
 	if g.answered != g.counted {
 		g.counted = g.answered
@@ -168,6 +170,25 @@ func (g *Gateway) announce(status port.Status) {
 	} else if g.status.Role != port.Leader {
 		_, term := r.hints.Leader(g.node.Group)
 		r.hints.Announce(g.node.Group, g.node.Index, term+1)
+	}
+}
+
+// overruleAfter is longer than a deposed leader usually goes on believing that it serves.
+const overruleAfter = 2 * time.Second
+
+// insist overrules a hint of a higher term if the node goes on serving in spite of it. That term is then of a history
+// that was given up. Should the node be deposed after all, the true leader's next tick takes the hint back.
+func (g *Gateway) insist(status port.Status) {
+	r := g.router
+	_, term := r.hints.Leader(g.node.Group)
+	switch {
+	case r.NoTerm || status.Role != port.Leader || !status.Serving || term <= status.Term:
+		g.overruleAt = 0
+	case g.overruleAt == 0:
+		g.overruleAt = r.net.Now() + overruleAfter
+	case r.net.Now() >= g.overruleAt:
+		g.overruleAt = 0
+		r.hints.Overrule(g.node.Group, g.node.Index, status.Term)
 	}
 }
 

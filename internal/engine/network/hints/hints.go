@@ -6,6 +6,9 @@
 // a wrong one costs a redirect. Busy hosts also tell each other their loads,
 // and all hosts find out which others are dead, to tell their clients.
 //
+// The higher term wins. But a group's terms may go back, when its history is given
+// up. Its leader then begins a new edition of the hint, which replaces all earlier ones.
+//
 // A datagram is a version, a kind, the sender's host id and generation, a
 // payload, and 16 bytes of HMAC under the cluster's secret.
 package hints
@@ -26,11 +29,10 @@ import (
 	"instep/runtime/wire"
 )
 
-// Table holds, for each group, the leader with the highest term heard of. Any thread may use it.
+// Table holds, for each group, the leader with the highest term heard of in the latest edition. Any thread may use it.
 type Table struct {
-	entries []atomic.Uint64             // term<<indexBits | index
-	news    chan int                    // groups whose leader is on this host, to be announced
-	raised  []atomic.Pointer[time.Time] // when each entry last changed
+	entries []atomic.Pointer[entry]
+	news    chan int // groups whose leader is on this host, to be announced
 
 	conditions atomic.Pointer[Conditions]
 
@@ -38,22 +40,44 @@ type Table struct {
 	Referrals Referrals
 }
 
+// entry is the hint for one group. It is never changed.
+type entry struct {
+	edition uint64
+	leader  uint64 // term<<indexBits | index
+	heardAt time.Time
+}
+
 const indexBits = 10
 
 // NewTable makes a table in which each group's first node leads, in term 0.
 func NewTable(groups int) *Table {
-	return &Table{entries: make([]atomic.Uint64, groups), news: make(chan int, groups), Referrals: Referrals{groups: make([]referralState, groups)}, raised: make([]atomic.Pointer[time.Time], groups)}
+	t := &Table{entries: make([]atomic.Pointer[entry], groups), news: make(chan int, groups), Referrals: Referrals{groups: make([]referralState, groups)}}
+	first := &entry{}
+	for group := range t.entries {
+		t.entries[group].Store(first)
+	}
+	return t
 }
 
 // Leader is the index of the node that was last known to lead a group, and its term.
 func (t *Table) Leader(group int) (index int, term int64) {
-	e := t.entries[group].Load()
+	e := t.entries[group].Load().leader
 	return int(e & (1<<indexBits - 1)), int64(e >> indexBits)
 }
 
 // Announce says that a node of this host leads. It never blocks, and old news costs nothing.
 func (t *Table) Announce(group, index int, term int64) {
-	if t.raise(group, uint64(term)<<indexBits|uint64(index)) {
+	t.announce(group, t.entries[group].Load().edition, index, term)
+}
+
+// Overrule says that a node of this host leads, whatever higher terms have been heard of.
+// If that is wrong, the true leader's next Announce puts it right.
+func (t *Table) Overrule(group, index int, term int64) {
+	t.announce(group, t.entries[group].Load().edition+1, index, term)
+}
+
+func (t *Table) announce(group int, edition uint64, index int, term int64) {
+	if t.raise(group, edition, uint64(term)<<indexBits|uint64(index)) {
 		select {
 		case t.news <- group:
 		default:
@@ -61,14 +85,13 @@ func (t *Table) Announce(group, index int, term int64) {
 	}
 }
 
-func (t *Table) raise(group int, e uint64) bool {
+func (t *Table) raise(group int, edition, leader uint64) bool {
 	for {
 		old := t.entries[group].Load()
-		if e <= old {
+		if edition < old.edition || edition == old.edition && leader <= old.leader {
 			return false
 		}
-		if t.entries[group].CompareAndSwap(old, e) {
-			t.raised[group].Store(new(time.Now()))
+		if t.entries[group].CompareAndSwap(old, &entry{edition, leader, time.Now()}) {
 			return true
 		}
 	}
@@ -76,7 +99,8 @@ func (t *Table) raise(group int, e uint64) bool {
 
 func (t *Table) sum() (sum uint64) {
 	for g := range t.entries {
-		sum = (sum ^ sum>>29 ^ t.entries[g].Load()) * 0x9e3779b97f4a7c15
+		e := t.entries[g].Load()
+		sum = (sum^sum>>29^e.leader)*0x9e3779b97f4a7c15 + e.edition
 	}
 	return sum
 }
@@ -91,12 +115,13 @@ const (
 
 // The kinds of datagram.
 const (
-	kindEntries byte = iota // pairs of group and entry
-	kindSum                 // the sum of the sender's table
-	kindAsk                 // asks for the receiver's table
-	kindLoad                // a balance.Report
-	kindPing                // see Gossip.news
-	kindPong                // the answer to a ping, in the same form
+	kindEntries  byte = iota // pairs of group and leader, of edition 0
+	kindSum                  // the sum of the sender's table
+	kindAsk                  // asks for the receiver's table
+	kindLoad                 // a balance.Report
+	kindPing                 // see Gossip.news
+	kindPong                 // the answer to a ping, in the same form
+	kindEditions             // triples of group, leader and edition
 )
 
 // Gossip keeps a Table in step with those of the other hosts.
@@ -196,10 +221,15 @@ func (g *Gossip) handle(r wire.Reader, source netip.AddrPort) {
 		return
 	}
 	switch {
-	case kind == kindEntries:
+	case kind == kindEntries || kind == kindEditions:
 		for r.Rest() != "" {
-			if group, e := r.Uint(), r.Uint(); group < uint64(c.Groups) && int(e&(1<<indexBits-1)) < c.Replicas {
-				g.table.raise(int(group), e)
+			group, leader := r.Uint(), r.Uint()
+			var edition uint64
+			if kind == kindEditions {
+				edition = r.Uint()
+			}
+			if group < uint64(c.Groups) && int(leader&(1<<indexBits-1)) < c.Replicas {
+				g.table.raise(int(group), edition, leader)
 			}
 		}
 	case kind == kindSum && r.Uint() != g.table.sum():
@@ -224,13 +254,21 @@ func (g *Gossip) wholeTable() [][]byte {
 	return g.entries(groups)
 }
 
+// entries gives datagrams with the hints for some groups. Hosts that know no editions get every hint as one of edition 0.
 func (g *Gossip) entries(groups []int) (datagrams [][]byte) {
-	var payload []byte
+	var plain, later []byte
 	for i, group := range groups {
-		payload = wire.AppendUint(wire.AppendUint(payload, uint64(group)), g.table.entries[group].Load())
-		if len(payload) > maxPayload || i == len(groups)-1 {
-			datagrams = append(datagrams, g.seal(kindEntries, payload))
-			payload = payload[:0]
+		e := g.table.entries[group].Load()
+		plain = wire.AppendUint(wire.AppendUint(plain, uint64(group)), e.leader)
+		if e.edition > 0 {
+			later = wire.AppendUint(wire.AppendUint(wire.AppendUint(later, uint64(group)), e.leader), e.edition)
+		}
+		if max(len(plain), len(later)) > maxPayload || i == len(groups)-1 {
+			if len(later) > 0 {
+				datagrams = append(datagrams, g.seal(kindEditions, later))
+			}
+			datagrams = append(datagrams, g.seal(kindEntries, plain))
+			plain, later = plain[:0], later[:0]
 		}
 	}
 	return datagrams

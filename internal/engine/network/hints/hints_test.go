@@ -60,6 +60,36 @@ func TestNewsReachesAllAndALateHostCatchesUp(t *testing.T) {
 	}
 }
 
+func TestALowerTermOverrulesAHigherOnAllHosts(t *testing.T) {
+	c := cluster(t)
+	var hosts []*Gossip
+	for h := range len(c.Hosts) - 1 {
+		hosts = append(hosts, start(t, c, h))
+	}
+	agree := func(wantIndex int, wantTerm int64) {
+		t.Helper()
+		end := time.Now().Add(time.Minute)
+		for _, h := range hosts {
+			for index, term := h.table.Leader(3); index != wantIndex || term != wantTerm; index, term = h.table.Leader(3) {
+				if time.Now().After(end) {
+					t.Fatalf("host %d believes in node %d, term %d", h.self, index, term)
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+	hosts[0].table.Announce(3, 2, 900)
+	agree(2, 900)
+	hosts[1].table.Overrule(3, 1, 5)
+	agree(1, 5)
+	late := start(t, c, len(hosts))
+	late.table.raise(3, 0, 900<<indexBits|2) // it was cut off, and remembers the old leader
+	hosts = append(hosts, late)
+	agree(1, 5)
+	hosts[2].table.Announce(3, 0, 6)
+	agree(0, 6)
+}
+
 func TestForeignAndReplacedHostsAreIgnored(t *testing.T) {
 	c := cluster(t)
 	foreign, newer := *c, *c

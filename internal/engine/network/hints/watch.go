@@ -72,8 +72,7 @@ func (t *Table) Conditions() Conditions {
 
 // JustElected reports whether a group's leader is newer than the Conditions may be. It then has a majority, whatever they say.
 func (t *Table) JustElected(group int) bool {
-	at := t.raised[group].Load()
-	return at != nil && time.Since(*at) < pingEvery
+	return time.Since(t.entries[group].Load().heardAt) < pingEvery
 }
 
 // SetConditions replaces what Conditions gives.
