@@ -6,8 +6,10 @@ Found by an independent tester (a model), in [the fix for processes that change 
 
 **Cause.** The first fix compared only each node's first id. And a global is one value in the mixed model, while a real node has only its own parts of it.
 
-**Fix.** Every id must stay on its node. `build.Holdings` lists what each node alone has of each stored global: all of it, the parts at its ids, or a plain process's parts. No node may get any of what another had, unless a migration makes the variable anew.
+**Fix.** Every id must stay on its node. `build.Holdings` lists what each node alone has of each stored global: all of it, the parts at its ids, or a plain process's parts. Each must stay its node's own, unless no other node has the variable, or a migration makes it anew.
+
+**What failed.** The first rule refused only a part that another node would own. The same tester then moved a durable mailbox to another reader, which left its letters behind, and had a node read a part that nobody wrote any more. Boxes now count as parts.
 
 **Tests.** `TestAChangeKeepsEachThreadOnItsNode`, `TestAChangeKeepsEachPartOfAGlobalWithItsNode`.
 
-**Cost.** Each change loads both designs once more.
+**Cost.** Each change loads both designs once more. A node cannot give up a part that nobody will use.

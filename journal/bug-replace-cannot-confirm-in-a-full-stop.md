@@ -7,6 +7,7 @@ Found by an independent tester (a model) of the operator's tools.
 **Cause.** A host answered a new cluster file from its loop, and one that waits in a full stop has none yet. The order to restart had had the same fault, and was mended alone.
 
 **Fix.** The wait takes cluster files too, and puts them in force before the host opens.
+A second tester found that the new secret was then the third call to hang there. The wait now runs any call that needs no open host.
 
 **Test.** `TestAMachineThatAFullStopWaitsForIsReplaced`.
 

@@ -163,15 +163,8 @@ func (s *server) exchange(ctx context.Context, offer deploy.Roster) (deploy.Rost
 	if err != nil {
 		return deploy.Roster{}, err
 	}
-	select {
-	case s.rosters <- m.Cluster:
-		return m.Roster(), nil
-	case <-ctx.Done():
-		return deploy.Roster{}, ctx.Err()
-	case <-s.tookOver:
-	}
 	var refusal error
-	if err := s.do(ctx, func() { refusal = s.reconfigure(m.Cluster) }); err != nil {
+	if err := s.doEvenIfWaiting(ctx, func() { refusal = s.reconfigure(m.Cluster) }); err != nil {
 		return deploy.Roster{}, err
 	}
 	return m.Roster(), refusal

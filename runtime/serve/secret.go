@@ -24,7 +24,7 @@ func (s *server) handleSecret(mux *http.ServeMux) error {
 			return false, err
 		}
 		// Links and this endpoint follow the file. Hints are too many to look at it for each.
-		return true, s.do(ctx, func() {
+		return true, s.doEvenIfWaiting(ctx, func() {
 			inForce := *s.config.Cluster
 			inForce.Secret = inForce.Current().Secret
 			s.config.Cluster = &inForce

@@ -44,8 +44,8 @@ type server struct {
 	core     *tune.CoreGauge // nil if the loop is pinned
 
 	recalls chan struct{} // takes an order to restart while the host waits for other machines
-	// rosters takes cluster files to a host that waits in a full stop, and so has no loop.
-	rosters  chan *deploy.Cluster
+	// errands takes calls to a host that waits in a full stop, and so has no loop.
+	errands  chan func()
 	tookOver chan struct{} // closed once it waits for none
 
 	lock       *machine.Held
@@ -104,7 +104,7 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: messages.Logger().With("host", o.id), Options: o.Options},
 		machine:  m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
 		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){messages.Flush, lock.Release},
-		recalls: make(chan struct{}), rosters: make(chan *deploy.Cluster), tookOver: make(chan struct{}),
+		recalls: make(chan struct{}), errands: make(chan func()), tookOver: make(chan struct{}),
 		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)), troubles: troubles{spells: map[int]*spell{}},
 	}
 	if err := s.openDisk(); err != nil {

@@ -152,13 +152,27 @@ func (s *server) awaitOthers(ctx context.Context) error {
 		case <-time.After(pause):
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case c := <-s.rosters:
-			if err := cmp.Or(s.reconfigure(c), s.failure); err != nil {
-				return err
+		case errand := <-s.errands:
+			if errand(); s.failure != nil {
+				return s.failure
 			}
 		case <-s.recalls:
 			return cmp.Or(machine.Sleep(ctx, answerLinger), errRecalled)
 		}
+	}
+}
+
+// doEvenIfWaiting is do for a call that needs no open host. One that waits for the others runs it meanwhile.
+func (s *server) doEvenIfWaiting(ctx context.Context, call func()) error {
+	done := make(chan struct{})
+	select {
+	case s.errands <- func() { call(); close(done) }:
+		<-done
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.tookOver:
+		return s.do(ctx, call)
 	}
 }
 

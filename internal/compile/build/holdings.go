@@ -1,6 +1,7 @@
 package build
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -19,10 +20,9 @@ type Holding struct {
 	Node int
 }
 
-// Overlaps reports whether two holdings have data in common.
-func (h Holding) Overlaps(other Holding) bool {
-	shared := min(len(h.Keys), len(other.Keys))
-	return h.Var == other.Var && slices.Equal(h.Keys[:shared], other.Keys[:shared])
+// IsWithin reports whether another holding is of the same node, and has all of h.
+func (h Holding) IsWithin(other Holding) bool {
+	return h.Var == other.Var && h.Node == other.Node && len(other.Keys) <= len(h.Keys) && slices.Equal(h.Keys[:len(other.Keys)], other.Keys)
 }
 
 // Holdings says which node has what of a design's stored globals. The design has been compiled to the schema s, perhaps by an earlier release.
@@ -58,15 +58,15 @@ func Holdings(o Options, s *schema.Schema) (all []Holding, err error) {
 
 // partsHeld gives the keys of each part of a global that the node of some processes alone has.
 func partsHeld(design *ir.Design, g layout.Global, ids []string) (parts [][]string, err error) {
-	switch g.Sharing {
-	case layout.Sole:
+	switch owned := cmp.Or(g.Var.Parts, g.Var.Boxes); {
+	case g.Sharing == layout.Sole:
 		return [][]string{nil}, nil
-	case layout.Indexed:
+	case g.Sharing == layout.Indexed:
 		for _, id := range ids {
 			parts = append(parts, []string{id})
 		}
-	case layout.Parted:
-		pairs, err := eval.New(design).Machine().Const(g.Var.Parts)
+	case owned != nil:
+		pairs, err := eval.New(design).Machine().Const(owned)
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +79,6 @@ func partsHeld(design *ir.Design, g layout.Global, ids []string) (parts [][]stri
 				parts = append(parts, keys)
 			}
 		}
-	default: // each node has a copy of its own
 	}
 	return parts, nil
 }

@@ -113,6 +113,8 @@ type Var struct {
 	// Parts is, for a Private global of which plain processes write disjoint parts, a constant set of
 	// pairs: a process's id, and the tuple of keys that leads to a part which only its node writes.
 	Parts *Expr
+	// Boxes is, for a mailbox, a constant set of such pairs: a reader's id, and a tuple of the key of a box that its node holds.
+	Boxes *Expr
 	// Feeds is, for a durable outbox, the link on which each letter that is appended to it must travel.
 	Feeds *Var
 }

@@ -62,6 +62,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 	read := false
 	written := false
 	indexed := true
+	isAlone := uses[0].role.isSingle() && !slices.ContainsFunc(uses, func(u use) bool { return u.role != uses[0].role })
 	anyWrite := slices.ContainsFunc(uses, func(u use) bool { return u.write })
 	for _, u := range uses {
 		if !slices.Contains(roles, u.role) {
@@ -73,7 +74,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 			continue
 		}
 		// In a node of several processes, one may use another's id. That is checked as the node runs.
-		indexed = indexed && (u.self || u.index != nil && len(u.role.Processes) > 1)
+		indexed = indexed && (u.self || u.index != nil && u.role.hasThreads() && !isAlone)
 		if v.PerSelf && !u.own && !u.self {
 			b.errs = append(b.errs, diag.Errorf(u.pos, "compiled code cannot use another process's %s", v.Short))
 			return
@@ -115,6 +116,17 @@ func (b *builder) place(v *ir.Var, uses []use) {
 	for _, r := range roles {
 		r.Globals = append(r.Globals, Global{v, sharing})
 	}
+}
+
+// hasThreads reports whether the role's nodes run several of the design's own processes.
+func (r *Role) hasThreads() bool {
+	return slices.ContainsFunc(r.Processes[1:], func(p *ir.Process) bool { return p.Beside == nil })
+}
+
+// isSingle reports whether the role has one node, whatever the constants are.
+func (r *Role) isSingle() bool {
+	ids := r.Processes[0].IDs
+	return ids != nil && ids.Op == ir.OpSet && len(ids.Args) == 1
 }
 
 func shared(v *ir.Var, pos diag.Pos) *diag.Error {

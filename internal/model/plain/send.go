@@ -40,6 +40,7 @@ func (d *design) connect() {
 	for _, b := range d.boxes {
 		b.v.Private = true
 		b.v.Durable = d.Durable
+		b.v.Boxes = b.ownedBoxes()
 		n.outboxes[b] = n.addState(b.v.Name+"_outbox", `[c \in couriers |-> <<>>]`)
 	}
 	for _, p := range d.placed() {
@@ -47,6 +48,17 @@ func (d *design) connect() {
 	}
 	couriers := n.addCouriers()
 	n.addStarts(append(d.placed(), couriers...))
+}
+
+// ownedBoxes is a value for ir.Var's Boxes.
+func (b *mailbox) ownedBoxes() *ir.Expr {
+	var pairs []value.Value
+	for _, s := range b.slots {
+		if s.owner != nil {
+			pairs = append(pairs, tuple([]value.Value{s.owner.id, tuple([]value.Value{s.key})}))
+		}
+	}
+	return literal(value.Set(pairs...))
 }
 
 // script begins a script whose texts may use couriers, the set of their ids.

@@ -45,7 +45,8 @@ func keepProcesses(source, target *schema.Schema) error {
 	return nil
 }
 
-// keepHoldings requires that each part of a stored global stays with its node, unless a migration makes the variable anew.
+// keepHoldings requires that each part of a stored global stays its node's own, unless no other node has
+// the variable, or a migration makes it anew.
 func keepHoldings(source, target *version) error {
 	route, err := schema.RouteBetween(source.Schema, target.Schema)
 	if err != nil {
@@ -60,10 +61,15 @@ func keepHoldings(source, target *version) error {
 		return err
 	}
 	for _, was := range before {
-		moved := slices.IndexFunc(after, func(now build.Holding) bool { return now.Node != was.Node && now.Overlaps(was) })
-		if moved >= 0 && !route.Makes(was.Var) {
-			return fmt.Errorf("node %d would use a part of %s whose data only node %d has\n"+
-				"    hint: leave each part with its node, and send its value in a message", after[moved].Node, was.Var, was.Node)
+		if route.Makes(was.Var) || slices.ContainsFunc(after, was.IsWithin) {
+			continue
+		}
+		for index, n := range target.Schema.Nodes {
+			stores := func(v schema.Var) bool { return v.Durable && v.Name == was.Var }
+			if index != was.Node && slices.ContainsFunc(target.Schema.Roles[n.Role].Vars, stores) {
+				return fmt.Errorf("a part of %s would no longer be node %d's own, though only that node has its data\n"+
+					"    hint: leave each part with its node, and send its value in a message", was.Var, was.Node)
+			}
 		}
 	}
 	return nil

@@ -80,25 +80,28 @@ func TestAChangeKeepsEachThreadOnItsNode(t *testing.T) {
 
 func TestAChangeKeepsEachPartOfAGlobalWithItsNode(t *testing.T) {
 	t.Parallel()
-	shards := func(shardOf string) *project.Project {
+	shards := func(shardOf, boxOf string) *project.Project {
 		dir := t.TempDir()
 		noError(t, os.WriteFile(filepath.Join(dir, project.FileName), []byte("durable = true\n[mailbox.inbox]\nkind = 'set'\n"), 0o600))
 		noError(t, os.WriteFile(filepath.Join(dir, "shards.tla"), []byte(`---- MODULE shards ----
 EXTENDS Integers
 ShardOf == `+shardOf+`
+BoxOf == `+boxOf+`
 (* --algorithm shards {
     variables held = [s \in {"a", "b", "c"} |-> 0], inbox = [p \in {1, 2} |-> {}];
     process (P \in {1, 2}) {
-    give: inbox[3 - self] := @ \cup {self};
-    take: with (n \in inbox[self]) { inbox[self] := @ \ {n}; held[ShardOf[self]] := @ + n; };
+    give: inbox[BoxOf[3 - self]] := @ \cup {self};
+    take: with (n \in inbox[BoxOf[self]]) { inbox[BoxOf[self]] := @ \ {n}; held[ShardOf[self]] := @ + n; };
     }
 } *)
 ====`), 0o600))
 		return must(project.Open(dir))
 	}
-	p := upPurse(t, shards(`<<"a", "b">>`))
-	p.change(shards(`<<"b", "a">>`), true, "node 1 would use a part of held whose data only node 0 has")
-	p.change(shards(`<<"a", "c">>`), true, "")
+	p := upPurse(t, shards(`<<"a", "b">>`, "<<1, 2>>"))
+	p.change(shards(`<<"b", "a">>`, "<<1, 2>>"), true, "a part of held would no longer be node 0's own")
+	p.change(shards(`<<"a", "b">>`, "<<2, 1>>"), true, "a part of inbox")
+	p.change(shards(`<<"a", "c">>`, "<<1, 2>>"), true, "a part of held would no longer be node 1's own")
+	p.change(shards(`<<"a", "b", "c">>`, "<<1, 2>>"), true, "")
 }
 
 func embeddedPurse(t *testing.T, settings string) *project.Project {

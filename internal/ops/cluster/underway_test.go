@@ -287,7 +287,7 @@ func TestAMachineThatAFullStopWaitsForIsReplaced(t *testing.T) {
 	must(f.machines[1].Down(t.Context()))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if r := must(f.Replace(ctx, map[string]string{"m1": "127.0.0.2"})); !r.Fenced {
+	if r := must(f.Replace(ctx, map[string]string{"m1": "127.0.0.2"})); !r.Fenced || !strings.Contains(r.Warning, "has a new secret") {
 		t.Fatal(r)
 	}
 	dir := filepath.Join(t.TempDir(), "new")

@@ -52,6 +52,13 @@ func TestAConversionThatWouldLoseDataIsRefused(t *testing.T) {
 	pots := []schema.Migration{pot(0)}
 	scaled := []schema.Migration{{Name: "cents",
 		Forward: []schema.Rule{{Var: "x", Reads: []string{"x"}}}, Back: []schema.Rule{{Var: "x", Reads: []string{"x"}, Number: 1}}}}
+	chained := []schema.Migration{
+		{Name: "tips", Forward: []schema.Rule{{Var: "x", Reads: []string{"tips", "x"}}}},
+		{Name: "rename", Forward: []schema.Rule{{Var: "cents", Reads: []string{"x"}}}}}
+	renamed := func(s *schema.Schema) *schema.Schema {
+		s.Roles[0].Vars[0].Name = "cents"
+		return s
+	}
 	dropped := []schema.Migration{{Name: "gone", Drops: []string{"y"}}}
 
 	for name, test := range map[string]struct {
@@ -76,9 +83,10 @@ func TestAConversionThatWouldLoseDataIsRefused(t *testing.T) {
 			stored: "\x02" + ints(5, 0, 100, 5, 1, 30), refusal: "become one"},
 		"members that merge forward": {from: storing(nil, set(record(owner, withPot))), to: storing(pots, set(record(withPot))),
 			stored: "\x02\x00" + ints(5) + "\x01" + ints(5, 0), refusal: "become one"},
-		"a drop":                 {from: storing(nil, integer, integer), to: storing(dropped, integer), stored: ints(1, 2), want: ints(1)},
-		"a drop undone":          {from: storing(dropped, integer), to: storing(nil, integer, integer), stored: ints(1), refusal: "no back.y"},
-		"a drop of what is kept": {from: storing(nil, integer, integer), to: storing(dropped, integer, integer), stored: ints(1, 2), refusal: "forward.y"},
+		"a rule that needs a skipped one": {from: storing(nil, integer), to: renamed(storing(chained, integer)), stored: ints(7), refusal: "cannot make: it reads tips"},
+		"a drop":                          {from: storing(nil, integer, integer), to: storing(dropped, integer), stored: ints(1, 2), want: ints(1)},
+		"a drop undone":                   {from: storing(dropped, integer), to: storing(nil, integer, integer), stored: ints(1), refusal: "no back.y"},
+		"a drop of what is kept":          {from: storing(nil, integer, integer), to: storing(dropped, integer, integer), stored: ints(1, 2), refusal: "forward.y"},
 		"an unexpected NULL": {from: storing(nil, &schema.Type{Kind: schema.Symbol}), to: storing(nil, &schema.Type{Kind: schema.Symbol, NoModel: true}),
 			stored: "\x00", refusal: "never puts there"},
 		"an expected NULL": {from: storing(nil, &schema.Type{Kind: schema.Symbol}), to: storing(nil, &schema.Type{Kind: schema.Symbol, NoModel: true, Absent: "NULL"}),

@@ -93,7 +93,7 @@ func (t transfer) carry(source, target []variable) error {
 		return err
 	}
 	m := migrator{converter: newConverter(t.from, t.to), versions: t.versions,
-		stored: durable(source), made: map[string]string{}, target: varsOf(t.to, t.index)}
+		stored: durable(source), made: map[string]string{}, unmade: map[string]error{}, target: varsOf(t.to, t.index)}
 	m.route = &route
 	for _, stage := range route.Stages {
 		if err := m.apply(stage); err != nil {
@@ -147,16 +147,19 @@ type migrator struct {
 	versions Versions
 	stored   []variable
 	made     map[string]string // boxed, by name; they take the place of stored ones
+	unmade   map[string]error  // why the last rule for a name could not run
 	target   []schema.Var
 }
 
 // apply runs the rules of one stage. All of them read the variables as they were before it.
 func (m *migrator) apply(stage schema.Stage) error {
 	made := map[string]string{}
+	unmade := map[string]error{}
 	for _, rule := range stage.Rules {
 		read, err := m.arguments(rule)
 		if errors.Is(err, errNotStored) && !slices.ContainsFunc(m.target, func(v schema.Var) bool { return v.Durable && v.Name == rule.Var }) {
-			continue // the rule is for another kind of node
+			unmade[rule.Var] = err // the rule is for another kind of node, unless a later one needs its result
+			continue
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", rule.Var, err)
 		}
@@ -165,7 +168,11 @@ func (m *migrator) apply(stage schema.Stage) error {
 			return fmt.Errorf("%s: %w", rule.Var, err)
 		}
 	}
+	for name := range made {
+		delete(m.unmade, name)
+	}
 	maps.Copy(m.made, made)
+	maps.Copy(m.unmade, unmade)
 	return nil
 }
 
@@ -176,7 +183,9 @@ func (m *migrator) arguments(rule schema.Rule) (string, error) {
 	record := wire.AppendUint([]byte{byte(schema.TagFunc)}, uint64(len(rule.Reads)))
 	for _, name := range rule.Reads {
 		record = wire.AppendString(append(record, byte(schema.TagString)), name)
-		if boxed, ok := m.made[name]; ok {
+		if why := m.unmade[name]; why != nil {
+			return "", fmt.Errorf("it reads %s, which an earlier migration cannot make: %w", name, why)
+		} else if boxed, ok := m.made[name]; ok {
 			record = append(record, boxed...)
 			continue
 		}

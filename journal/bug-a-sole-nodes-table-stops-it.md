@@ -1,0 +1,13 @@
+# A plain process that kept a table in a global stopped at its first use
+
+Found by an independent tester (a model) of the compiler.
+
+**How it showed.** `store[key] := ...` on a global that no other process used passed `check` and `build`. The node stopped with "this is another node's part of the variable".
+
+**Cause.** In a node of several processes, a global that is always indexed is taken to have a part for each id, which is tested as the node runs. Every plain node has a courier, and so counted as several.
+
+**Fix.** Couriers do not count. And a global that only one node can use is held whole, also by a node of several processes.
+
+**Test.** `TestOneNodesTableIsHeldWhole`.
+
+**Cost.** None. The layout knows no constants, so a node of several processes counts as the only one if its first is declared with `=`.
