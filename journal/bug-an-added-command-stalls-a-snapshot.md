@@ -11,3 +11,6 @@
 **Cost.** During a snapshot, such a command runs only as fast as its values can be sent, and the group's other writes wait behind it.
 
 **Left.** One command whose keys hold over 16 MiB still starts the snapshot again. That would need an entry's changes in several pieces.
+
+An independent tester (a model) then found that far less will do: 200 `APPEND`s to one value of 200 KB, in one pipeline, kept a follower hollow for 30 s in three runs of three.
+`BytesChanged` counts the value for each command, so the entry costs 40 MB. Costing it by its set of keys has not been tried. `TestAnEntryCostsEachChangedValueOnce` is expected to fail.

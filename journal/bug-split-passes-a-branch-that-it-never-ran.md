@@ -18,3 +18,5 @@ condition that leads to a split. Only comparisons that reached a hard case count
 - A way counts once it has run. A fault that needs two ways together, or a number beyond the bounds that no branch tests, can still hide.
 
 **Cost.** The store's `split` took 132 s of CPU before and 141 s after, one run each on a busy machine. A design whose splits passed may need wider bounds.
+
+`TestTheStoresSplitsAreJudgedOnAllItsBranches` is expected to fail while the store has that waiver.
