@@ -16,7 +16,7 @@ The store's blanket waivers are gone. It names each edit and limit that a search
 That is most of the change, so these upgrades still rest mainly on the searches for violations. But an edit of your own, or a later one of the store, is no longer covered.
 Many of the limits are old ones. They count as changed because a new constant flows into a variable that they test.
 
-**Tests.** `TestAnErrorInAPropertyIsNoViolation`, and `internal/selftest/releases` with `-upgrades`, which takes about 18 minutes of processor time for each release.
+**Tests.** `TestAnErrorInAPropertyIsNoViolation`, and `internal/selftest/releases` with `-upgrades`, which took 18 minutes of processor time for the last release, and 26 for 0.3.0.
 On five real nodes of the last release, `upgrade --check-only` passed in 30 minutes of processor time, with the search of the way back, which it refuses. The upgrade then kept the data.
 The lists for 0.3.0 needed a second round: a longer search missed two limits of `IsForeign` that a shorter one had crossed by luck.
 
