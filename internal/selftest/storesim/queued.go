@@ -19,11 +19,11 @@ func (s Store) faultsWhenQueued(seed uint64) (report string, _ error) {
 		}
 		set := setup{groups: 2}
 		if i == 0 {
-			set = setup{groups: busyGroups / 2, pause: 2 * ms}
+			// One small disk cannot hold ten checkpoints, since each has the design's schema.
+			set = setup{groups: busyGroups / 2, pause: 2 * ms, smallDisks: 3}
 		}
 		isQueued := map[*host.Host]bool{}
 		set.isApart = true
-		set.smallDisks = set.groups // a disk that cannot hold the state rightly keeps the store from writing
 		set.stepped = func(h *host.Host) {
 			if now := h.IsQueued(); now != isQueued[h] {
 				isQueued[h] = now

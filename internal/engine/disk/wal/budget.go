@@ -12,8 +12,8 @@ import (
 )
 
 // A data folder has a budget: what it takes now, plus its share of the free space. The budget must
-// hold each node's last checkpoint, the next one while it is written, the log since the oldest
-// of them, and a margin for the log's growth meanwhile. All else is kept only while there is room.
+// hold each node's last checkpoint, the next one while it is written, what all nodes have gained since theirs,
+// the log since the oldest of them, and a margin for the log's growth meanwhile. All else is kept only while there is room.
 const (
 	// The margin is four segments and this part of the budget.
 	marginShare = 8
@@ -71,18 +71,22 @@ func (c *Config) measure(last space) (space, error) {
 	return s, err
 }
 
-// room is what the budget has left once the next checkpoint is written.
+// room is what the budget has left once every node has a new checkpoint, since no segment can go before that.
+// Each then takes what its node has gained, and the old ones go one by one, or with the drafts that replace them.
 func (l *Log) room() int64 {
-	var next int64
+	var gained, beside int64
+	for i := range l.nodes {
+		s := &l.nodes[i]
+		gained += s.nextSize() - s.size
+		beside = max(beside, s.size)
+	}
+	var drafted int64
 	for _, d := range l.drafts {
-		next += d.expected
+		s := &l.nodes[d.Slot]
+		drafted += s.size
+		gained -= s.nextSize() - d.expected // what it has logged since is not in the draft
 	}
-	if len(l.drafts) == 0 {
-		for i := range l.nodes {
-			next = max(next, l.nodes[i].nextSize())
-		}
-	}
-	return l.space.budget - l.space.used - next
+	return l.space.budget - l.space.used - gained - max(beside, drafted)
 }
 
 func (l *Log) margin() int64 { return l.space.budget/marginShare + 4*l.maxSegment() }
