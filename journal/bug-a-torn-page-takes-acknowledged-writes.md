@@ -30,7 +30,7 @@ It needs a new format, which the checkers of a cluster that is being upgraded ca
 
 **Cost.** One more write of 4 or 8 KiB for each flush, and one more `fdatasync`, which the ratchet does not see. A busy host submits both writes at once, and any other does them in turn.
 A start takes about four more flushes. With the receipt, a lone write's p50 went from 1.41 to 1.76 ms, and in the two calmest runs from 1.12 to 1.73. [The figures](../docs/figures.md#the-cost-of-shadows-and-receipts) are noisy.
-Writing the shadow beside the segment, on every host, should win most of that back, and was not tried.
+Writing the shadow beside the segment would win most of that back, but [their order is needed](bug-a-mended-log-is-refused.md).
 
 A cluster of `tickets` went from 262fd4c to this commit, back after a kill, and forward again after another, and lost nothing.
 
@@ -47,4 +47,4 @@ A cluster of `tickets` went from 262fd4c to this commit, back after a kill, and 
 
 **Tests.** `TestAGarbledWriteTakesNothingThatWasAcknowledged` in `host` cuts the power at each change of a disk that garbles, also in recoveries. It fails without the shadow's write, without its flush,
 with one shadow in place of two, without recovery's shadow, and with the old truncation. `TestGarbledWrites` in the audit does the tester's steps to five real processes, and lost a write before the fix.
-Tests that damage the end of a log and expect a loss now delete the shadows first, since those would mend it.
+Tests that damage the end of a log and expect a loss now delete the shadows first, since those would mend it. `TestNoFlippedBitGoesUnnoticedBesideTheShadows` leaves them in place, and flips their bits too.

@@ -1,13 +1,19 @@
 package host_test
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/host"
+	"instep/internal/selftest/known"
 	"instep/runtime/node"
 )
 
@@ -52,7 +58,7 @@ func TestAShadowMendsTheLastPageAndGoesAtAStop(t *testing.T) {
 	m.PowerCut()
 	_, in, _ := r.scan(m.Disk)
 	files := m.Disk.Copy()
-	copy(files[record.SegmentName(in.Segment.Number)][in.Offset()&^4095:in.Offset()], strings.Repeat("noise", 1000))
+	copy(files[record.SegmentName(in.Segment.Number)][in.Offset()&^4095:][:4096], strings.Repeat("noise", 1000))
 	m.Disk.Restore(files)
 	r.expect(m, record.Unknown, 305)
 	m.Stop()
@@ -61,4 +67,145 @@ func TestAShadowMendsTheLastPageAndGoesAtAStop(t *testing.T) {
 	if _, _, end := r.scan(m.Disk); end != record.Stopped || len(kept) != 1 || shadows != nil {
 		t.Errorf("the log ends %s, beside %v and %v", end, kept, shadows)
 	}
+}
+
+// A design that cannot know a loss must not be refused for what a power cut does to a write that nobody was promised.
+// Only a cut that garbles both a shadow and the next segment's file leaves no proof of that.
+func TestAGarbledFlushIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for n := range 200 {
+		r := newRig(t, uint64(n), 1, 1, node.KindLink)
+		r.options.Retain = 64 << 10
+		m := r.Machines[0]
+		m.Disk.Garbles = true
+		m.Start()
+		r.add(0, 1)
+		c := r.clients[0]
+		for m.CrashAt(1+n, true); m.Host != nil; r.Run(time.Millisecond) {
+			for range r.Rand.IntN(2 << r.Rand.IntN(11)) {
+				c.add(1)
+			}
+		}
+		r.Err = nil
+		view, viewErr := record.ReadShadows(m.Disk)
+		folder, err := record.List(m.Disk)
+		if err := errors.Join(viewErr, err); err != nil {
+			t.Fatal(err)
+		}
+		isUnprovable := view.Last == nil && len(folder.Segments) < len(folder.Numbers)
+		r.adjust = func(cfg *host.Config) { cfg.Needs = wal.Need{Data: true, Latest: !isUnprovable} }
+		r.requireRecovery(t, n, true, c.answers[len(c.answers)-1])
+	}
+}
+
+// The last flush has ended, and its pages have rotted since. The older shadow mends the log up to the flush before.
+func TestNoiseIsRefusedUnlessBothShadowsShowThatNoFlushEndedInIt(t *testing.T) {
+	for name, spoil := range map[string]func(files map[string][]byte, newer string){
+		"the newer shadow is noise":   func(files map[string][]byte, newer string) { copy(files[newer], strings.Repeat("noise", 100)) },
+		"the newer shadow is blank":   func(files map[string][]byte, newer string) { clear(files[newer]) },
+		"the newer shadow is missing": func(files map[string][]byte, newer string) { delete(files, newer) },
+		"the newer shadow is beyond the noise": func(files map[string][]byte, newer string) {
+			s := shadowIn(t, files, newer)
+			s.Offset += 8192
+			files[newer] = s.Encode(nil)
+		},
+		"both shadows are of an earlier time": func(files map[string][]byte, newer string) {
+			s := shadowIn(t, files, newer)
+			s.Offset, s.Bytes = 0, nil
+			files[record.ShadowName(0)], files[record.ShadowName(1)] = s.Encode(nil), s.Encode(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, m := needy(t)
+			m.PowerCut()
+			_, in, _ := r.scan(m.Disk)
+			files := m.Disk.Copy()
+			newer := record.ShadowName(0)
+			if shadowIn(t, files, newer).End() != in.Offset() {
+				newer = record.ShadowName(1)
+			}
+			copy(files[record.SegmentName(in.Segment.Number)][in.Offset()&^4095:][:4096], strings.Repeat("noise", 1000))
+			spoil(files, newer)
+			m.Disk.Restore(files)
+			if m.Start(); m.Host != nil || !errors.Is(r.Err, wal.ErrLostData) {
+				t.Fatalf("the start gave %v", r.Err)
+			}
+			r.Err = nil
+		})
+	}
+}
+
+// shadowIn reads one shadow of a folder.
+func shadowIn(t *testing.T, files map[string][]byte, name string) record.Shadow {
+	dir := fstest.MapFS{name: {Data: files[name]}}
+	for segment, data := range withoutShadows(maps.Clone(files)) {
+		dir[segment] = &fstest.MapFile{Data: data}
+	}
+	view, err := record.ReadShadows(dir)
+	if err != nil || len(view.Shadows) != 1 {
+		t.Fatalf("%s is not whole: %v", name, err)
+	}
+	return view.Shadows[0]
+}
+
+// With the shadows in place, a flip may be mended. It must still be noticed, and never make another total look intact.
+func TestNoFlippedBitGoesUnnoticedBesideTheShadows(t *testing.T) {
+	t.Parallel()
+	const total = 150
+	r, m := single(t)
+	for range total {
+		r.add(0, 1)
+	}
+	want := m.Host.Nodes()[0].Vars["total"]
+	m.Kill()
+	whole, witness, tail := m.Disk.Copy(), slices.Clone(m.Disk.Witness()), m.Disk.CopyTail()
+	_, in, _ := r.scan(m.Disk)
+	segment := record.SegmentName(in.Segment.Number)
+	for try := range 600 {
+		name, at := segment, r.Rand.Int64N(in.Offset())
+		switch try % 3 {
+		case 1:
+			at = in.Offset() - 1 - r.Rand.Int64N(min(in.Offset(), 4096))
+		case 2:
+			name, at = record.ShadowName(r.Rand.IntN(2)), r.Rand.Int64N(1<<r.Rand.IntN(13))
+		}
+		bit := byte(1) << r.Rand.IntN(8)
+		whole[name][at] ^= bit
+		m.Disk.Restore(whole)
+		whole[name][at] ^= bit
+		copy(m.Disk.Witness(), witness)
+		m.Disk.Tail = maps.Clone(tail)
+		if m.Start(); r.Err != nil {
+			t.Fatalf("a flip in %s at %d: %v", name, at, r.Err)
+		}
+		n := m.Host.Nodes()[0]
+		kept, _ := fs.Glob(m.Disk, "damaged-*")
+		isHarmless := name != segment || at >= in.Offset()&^4095
+		if isIntact := n.Boot == record.Intact; isIntact && n.Vars["total"] != want || isHarmless && !isIntact || name == segment && kept == nil {
+			t.Fatalf("a flip in %s at %d: booted %v with %v of %v, and kept %v", name, at, n.Boot, n.Vars["total"], want, kept)
+		}
+		m.Kill()
+	}
+}
+
+func TestAGarbledShadowBesideAGarbledNewSegmentIsNotRefused(t *testing.T) {
+	r, m := needy(t)
+	m.PowerCut()
+	_, in, _ := r.scan(m.Disk)
+	files := m.Disk.Copy()
+	older := record.ShadowName(0)
+	if shadowIn(t, files, older).End() == in.Offset() {
+		older = record.ShadowName(1)
+	}
+	noise := strings.Repeat("noise", 1000)
+	copy(files[older], noise)
+	files[record.SegmentName(in.Segment.Number+1)] = []byte(noise)
+	m.Disk.Restore(files)
+	m.Start()
+	refusal := r.Err
+	r.Err = nil
+	if refusal != nil && !errors.Is(refusal, wal.ErrLostData) {
+		t.Fatal(refusal)
+	}
+	known.Issue(t, "a-mended-log-is-refused", refusal)
 }

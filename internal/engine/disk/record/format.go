@@ -149,6 +149,7 @@ const (
 	// host is running, was killed or lost power; Witness.Place tells whether more was written.
 	Open End = "open"
 	// Holed: whole sectors are blank, with data after them, as a power cut leaves it.
+	// Recovery also says so of noise in which, by the shadows, no flush has ended.
 	Holed End = "holed"
 	// Shortened: a segment is missing or has been truncated.
 	Shortened End = "shortened"

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io/fs"
@@ -20,7 +21,9 @@ import (
 const (
 	// ShadowPrefix and a number make a shadow's name.
 	ShadowPrefix = "shadow-"
-	shadowHead   = 40
+	// RunningShadows is how many shadows a log's flushes write in turn. They have the lowest numbers.
+	RunningShadows = 2
+	shadowHead     = 40
 )
 
 // Shadow is a copy of some of a segment's bytes.
@@ -62,6 +65,9 @@ type Shadowed struct {
 	fs.FS
 	// Shadows has those that are whole and belong to a segment of the folder, oldest first.
 	Shadows []Shadow
+	// Last is the later of the two that flushes write in turn, so no flush has ended beyond it.
+	// It is nil unless both are whole, and it is among Shadows.
+	Last *Shadow
 	// Next is a number that is higher than that of any shadow's file.
 	Next int
 }
@@ -82,6 +88,7 @@ func ReadShadows(dir fs.FS) (*Shadowed, error) {
 	}
 	slices.Sort(numbers)
 	d := &Shadowed{FS: dir}
+	var running []Shadow
 	for _, number := range numbers {
 		d.Next = number + 1
 		content, err := ReadFile(dir, ShadowName(number))
@@ -89,6 +96,9 @@ func ReadShadows(dir fs.FS) (*Shadowed, error) {
 			return nil, err
 		}
 		s, whole := decodeShadow(content)
+		if whole && number >= 0 && number < RunningShadows {
+			running = append(running, s)
+		}
 		if !whole || !slices.Contains(segments, s.Segment) {
 			continue
 		}
@@ -99,6 +109,12 @@ func ReadShadows(dir fs.FS) (*Shadowed, error) {
 		}
 		if header == nil || header.BranchID() == s.Branch {
 			d.Shadows = append(d.Shadows, s)
+		}
+	}
+	if len(running) == RunningShadows {
+		last := slices.MaxFunc(running, func(a, b Shadow) int { return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.End(), b.End())) })
+		if slices.ContainsFunc(d.Of(last.Segment), func(s Shadow) bool { return s.Branch == last.Branch }) {
+			d.Last = &last
 		}
 	}
 	return d, nil

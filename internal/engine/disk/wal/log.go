@@ -292,14 +292,8 @@ func (l *Log) flushJob(shadow shadowWrite) func() error {
 	blocks := l.swapBuffers()
 	return func() error {
 		time.Sleep(l.FlushDelay)
-		err := blocks.write()
-		if err == nil {
-			_, err = shadow.file.WriteAt(shadow.pages, 0)
-		}
-		if isFull(err) {
-			return unwritten{err}
-		} else if err != nil {
-			return err
+		if err := blocks.write(); err != nil {
+			return failedWrite(err)
 		}
 		for _, s := range full {
 			if err := s.file.Sync(); err != nil {
@@ -308,6 +302,10 @@ func (l *Log) flushJob(shadow shadowWrite) func() error {
 		}
 		if err := file.Sync(); err != nil {
 			return err
+		}
+		// The shadow comes second, so that a power cut garbles it or the segment, and never both. See isTorn.
+		if _, err := shadow.file.WriteAt(shadow.pages, 0); err != nil {
+			return failedWrite(err)
 		}
 		if err := shadow.file.Sync(); err != nil {
 			return err
@@ -334,6 +332,13 @@ func truncate(full []fullSegment) error {
 type unwritten struct{ error }
 
 func (u unwritten) Unwrap() error { return u.error }
+
+func failedWrite(err error) error {
+	if isFull(err) {
+		return unwritten{err}
+	}
+	return err
+}
 
 func (l *Log) flushEnded(well bool) {
 	for _, s := range l.closing {

@@ -1,6 +1,11 @@
 package wal
 
-import "instep/internal/engine/disk/record"
+import (
+	"reflect"
+	"slices"
+
+	"instep/internal/engine/disk/record"
+)
 
 // A log has lost data if it ends before a position that is proved to have been written. The proofs are the witness,
 // the receipt, a checkpoint's name, and a later block that says how far the log was flushed. What the
@@ -26,7 +31,30 @@ func (r *recovery) judgeEnd() (err error) {
 		}
 	}
 	r.vouched = r.vouched && !r.isShort() && !r.isBehindReceipt()
+	if r.end == record.Damaged && r.isTorn() {
+		r.end = record.Holed
+	}
 	return nil
+}
+
+// isTorn reports whether the shadows prove that what follows the log's end was never acknowledged.
+// Each flush that ends has written one of the two, so none has ended beyond the later one.
+func (r *recovery) isTorn() bool {
+	in, last := r.reader, r.view.Last
+	if last == nil || r.seen != nil || r.isShort() || r.isBehindReceipt() {
+		return false
+	}
+	i := slices.IndexFunc(r.folder.Segments, func(s record.Segment) bool { return s.Number == last.Segment })
+	if i < 0 {
+		return false
+	}
+	flushed := r.folder.Segments[i].Start.Position + last.End()
+	isOfOtherLog := func(s record.Segment) bool {
+		follows := s.Start == in.Place || s.Start.Position > in.Place.Position
+		return s.Number > in.Segment.Number && (!follows || !reflect.DeepEqual(s.Identity, in.Segment.Identity))
+	}
+	// If the log knows of a later flush, the shadows are old.
+	return in.Flushed <= flushed && flushed <= in.Place.Position && !slices.ContainsFunc(r.folder.Segments, isOfOtherLog)
 }
 
 func (r *recovery) endsCleanly() bool { return r.end == record.Open || r.end == record.Stopped }

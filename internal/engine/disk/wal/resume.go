@@ -189,7 +189,11 @@ func (r *recovery) firstSegment() (File, error) {
 	if err := r.lowerChecked(); err != nil {
 		return nil, err
 	}
-	if err := r.openShadows(); err != nil {
+	var end record.Shadow
+	if in := r.reader; in != nil {
+		end = record.Shadow{Segment: in.Segment.Number, Branch: in.Segment.BranchID(), Offset: in.Offset()}
+	}
+	if err := r.openShadows(end); err != nil {
 		return nil, err
 	}
 	if err := r.Disk.SyncDir(); err != nil {

@@ -9,11 +9,8 @@ import (
 // Each flush also writes the log's last page to a shadow, and takes two of those in turn. So while it writes the page
 // at which the last flush ended, the other shadow has all that this held. See record.Shadow.
 
-const (
-	runningShadows = 2
-	// shadowSize has room for a page, and what the shadow says of it.
-	shadowSize = 2 * pageSize
-)
+// shadowSize has room for a page, and what the shadow says of it.
+const shadowSize = 2 * pageSize
 
 // shadows is the part of a Log that does so.
 type shadows struct {
@@ -28,14 +25,19 @@ type shadowWrite struct {
 	pages []byte
 }
 
-// openShadows starts with blank shadows. The segments must have on disk all that earlier ones hold.
-func (l *Log) openShadows() error {
+// openShadows starts with shadows that have no bytes, and name the end of the log. The segments must have on disk all that earlier ones hold.
+func (l *Log) openShadows(end record.Shadow) error {
 	if err := errors.Join(l.closeShadows(), removeAll(l.Disk, record.ShadowPrefix)); err != nil {
 		return err
 	}
 	l.shadowMemory = new([shadowSize]byte)
-	for number := range runningShadows {
-		f, _, err := create(l.Disk, record.ShadowName(number), func(w *pacedWriter) error { return w.zero(shadowSize) })
+	end.Encode(l.shadowMemory[:])
+	fill := func(w *pacedWriter) error {
+		_, err := w.Write(l.shadowMemory[:])
+		return err
+	}
+	for number := range record.RunningShadows {
+		f, _, err := create(l.Disk, record.ShadowName(number), fill)
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,8 @@ func (l *Log) SubmitFlush() {
 	isOneWrite := len(l.full) == 0 && len(l.filling.runs) == 1 && r.end > r.first
 	// The kernel would wait for a write that makes the file longer.
 	isWithin := toPageEnd(l.offset()) <= l.header.Size
-	if l.Waker == 0 || l.refused || l.FlushDelay > 0 || f == nil || shadowFile == nil || !isOneWrite || !isWithin {
+	// A power cut may garble both writes, which recovery cannot tell from rot. So a disk that it would refuse for that takes them in turn.
+	if l.Needs.Latest || l.Waker == 0 || l.refused || l.FlushDelay > 0 || f == nil || shadowFile == nil || !isOneWrite || !isWithin {
 		l.StartFlush()
 		return
 	}
