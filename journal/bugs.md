@@ -6,6 +6,8 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](bug-failover-doubles-increments.md)
 - [A rolling restart doubled increments of redis-py's asyncio client](bug-restart-doubles-async-redis-py-writes.md)
+- [An edit that is seen in one item of a tuple counts for the others](bug-an-item-of-a-tuple-hides-a-changed-fee.md)
+- [A respelling that fails where the old code did not is shown to agree](bug-a-respelling-can-stop-a-node.md)
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
 - [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
@@ -48,6 +50,8 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One standard port let `split` pass a design whose clients use a channel](bug-a-ping-port-hides-a-channels-split.md)
 - [The first rolling upgrade from the last release failed a right run](bug-a-plain-upgrade-fails-a-right-run.md)
 - [A power cut erased a failure](bug-a-power-cut-turns-fail-into-pass.md)
+- [The prover took different code for the same, and the replicas ended with different balances](bug-the-prover-confuses-names.md)
+- [`upgrade` overlooked edits in an initial value, a jump, an assertion and a waived operator](bug-edits-that-upgrade-overlooked.md)
 - [A quote in a reply hid a changed fee, and the replicas ended with different balances](bug-a-quote-hides-a-changed-fee.md)
 - [A machine's restart revived a node that keeps nothing on disk](bug-a-reboot-revives-a-forgetful-node.md)
 - [A migration made by an earlier release could not be reversed if it came with a new variable](bug-a-released-migration-cannot-be-reversed.md)

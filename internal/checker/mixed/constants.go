@@ -250,12 +250,13 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	m := cs.merge(deployed)
 	cs.verdicts = &verdicts{unseen: m.claims(deployed[1].sent), ids: map[edit]string{}}
 	for _, e := range m.edits {
-		cs.verdicts.ids[e] = idOf(e, m.texts[e], deployed)
+		cs.verdicts.ids[e] = m.idOf(e, deployed)
 	}
 	cs.limits.name(cs.verdicts.ids, deployed)
 	if m.edits == nil && cs.all == nil && len(versions[0].Schema.Migrations) == len(versions[1].Schema.Migrations) {
-		// The versions are shown to agree in every state, on both sides of every limit.
-		cs.limits.needs, cs.scales.exposed, cs.scales.unseen = nil, nil, nil
+		// The versions are shown to agree in every state, on both sides of every limit, but for what they assert.
+		cs.limits.needs = slices.DeleteFunc(cs.limits.needs, func(n *need) bool { return !n.isAsserted() })
+		cs.scales.exposed, cs.scales.unseen = nil, nil
 	}
 	return cs
 }

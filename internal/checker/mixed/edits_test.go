@@ -1,6 +1,7 @@
 package mixed_test
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"testing"
@@ -26,7 +27,11 @@ func withVariable(declaration string) []string {
 
 // The model's deposits of up to 3 get the same fee from both versions. With one of 1000, the replicas disagree.
 func TestAChangeThatNoSearchSeesIsNotPassed(t *testing.T) {
-	const fee = `Max(Floor, n \div Den)`
+	const (
+		fee   = `Max(Floor, n \div Den)`
+		large = `Cardinality({j \in 1..applied : log[%s] > 900})`
+		bonus = `balance := balance + Cardinality({i \in 1..applied : log[i] < 10 * %s});`
+	)
 	for name, test := range map[string]struct{ both, old, next []string }{
 		"a rate": {next: doubled},
 		"a rounding": {
@@ -53,6 +58,22 @@ func TestAChangeThatNoSearchSeesIsNotPassed(t *testing.T) {
 			both: append(withVariable("den = Den,"), charge, `balance := balance - Max(Floor, log[applied] \div den);`),
 			next: doubled,
 		},
+		"a rate in an initial value that another reads": {
+			both: []string{charge, `balance := balance - log[applied] \div den;`},
+			old:  withVariable(`percent = 1, den = 100 \div percent,`), next: withVariable(`percent = 2, den = 100 \div percent,`),
+		},
+		"one bound name for another": {
+			both: []string{"Sequences,", "Sequences, FiniteSets,"},
+			old:  []string{charge, "with (large = " + fmt.Sprintf(large, "j") + ") { " + fmt.Sprintf(bonus, "large") + " };"},
+			next: []string{charge, fmt.Sprintf(bonus, fmt.Sprintf(large, "i"))},
+		},
+		"a rate in a fold within a fold": {
+			both: []string{
+				"Fee(n) ==", "SumBy(F(_), s) == LET RECURSIVE Go(_) Go(i) == IF i = 0 THEN 0 ELSE F(s[i]) + Go(i - 1) IN Go(Len(s))\nFee(n) ==",
+			},
+			old:  []string{fee, `SumBy(LAMBDA row : SumBy(LAMBDA x : x \div 100, row), <<<<n>>>>)`},
+			next: []string{fee, `SumBy(LAMBDA row : SumBy(LAMBDA x : x \div 50, row), <<<<n>>>>)`},
+		},
 		"a rate beside a change that is seen": {
 			both: withVariable("total = 0, \\* @durable"),
 			next: append([]string{charge, charge + " total := total + 1;"}, doubled...),
@@ -72,6 +93,13 @@ func TestAChangeThatNoSearchSeesIsNotPassed(t *testing.T) {
 			requireVerdict(t, bank(t, test.old, test.both, wider), bank(t, test.next, test.both, wider), explore.Invariant, "")
 		})
 	}
+}
+
+func TestTheLimitOfANewAssertionMustBeCrossed(t *testing.T) {
+	t.Parallel()
+	asserting := func(claim string) []string { return []string{charge, "assert " + claim + "; " + charge} }
+	requireVerdict(t, bank(t), bank(t, asserting("log[applied] < 1000")), explore.Incomplete, "limit 1000")
+	requireVerdict(t, bank(t), bank(t, asserting("log[applied] > 0")), explore.OK, "")
 }
 
 func TestAnotherSpellingIsPassed(t *testing.T) {
@@ -124,6 +152,24 @@ func TestAWaiverIsForTheEditsThatItNames(t *testing.T) {
 	requireVerdict(t, bank(t), waiving([]string{"r.body > 0", `r.body > 0 /\ applied + 1 >= 0`}), explore.Incomplete, "because of bank.tla")
 }
 
+func TestAWaiverLapsesWhenANewOperatorIsRewritten(t *testing.T) {
+	t.Parallel()
+	with := func(rebate string) mixed.Version {
+		return bank(t, []string{"Fee(n) ==", "Rebate(n) == " + rebate + "\nFee(n) ==", charge, charge + "\n balance := balance + Rebate(log[applied]);"})
+	}
+	for harmless, harmful := range map[string]string{"Max(0, -n)": "n * (n - 1) * (n - 2) * (n - 3)", "Max(0, -n - 1000)": "Max(0, n - 1000)"} {
+		waiver := project.Waiver{Name: "edits", Reason: "no deposit is negative"}
+		for _, id := range regexp.MustCompile(`\(id (\w+)\)`).FindAllStringSubmatch(upgrade(t, bank(t), with(harmless), false).Reason, -1) {
+			waiver.Name += " " + id[1]
+		}
+		for rebate, want := range map[string]explore.Verdict{harmless: explore.OK, harmful: explore.Incomplete} {
+			next := with(rebate)
+			next.Project.Waivers = []project.Waiver{waiver}
+			requireVerdict(t, bank(t), next, want, "")
+		}
+	}
+}
+
 // A waiver for a limit is for one change, so it does not cover a slip beside that.
 func TestAWaiverForALimitLapsesWithAnyOtherEdit(t *testing.T) {
 	t.Parallel()
@@ -168,6 +214,10 @@ func TestTheTestsForANewStringAreOneEdit(t *testing.T) {
 	old := version(t, "")
 	requireVerdict(t, old, with(`{"pay", "tip"}`, `r.body.op = "tip"`), explore.OK, "")
 	requireVerdict(t, old, with(`{"pay"}`, `r.body.op = "tip"`), explore.Incomplete, `the tests for "tip"`)
+	reasonFor := func(rarely string) string { return upgrade(t, old, with(`{"pay"}`, rarely), false).Reason }
+	if reason := reasonFor(`r.body.op = "tip"`); reason == reasonFor(`r.body.op = "tip" /\ total # 0`) {
+		t.Errorf("other code for the string has the same id: %s", reason)
+	}
 	requireVerdict(t, old, with(`{"pay", "tip"}`, `r.body.op = "pay"`), explore.Incomplete, "because of mirror.tla")
 }
 

@@ -153,7 +153,7 @@ func (p *prover) loop(s *ir.For) {
 	if isIdle {
 		return
 	}
-	all := hashOf("loop", from.digest, to.digest, before.digest(), round.digest())
+	all := hashOf("loop", p.depth, from.digest, to.digest, before.digest(), round.digest())
 	p.forget(all, s)
 	if round.world.digest != p.world.digest {
 		p.happen("loop", all)

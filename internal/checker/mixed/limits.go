@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"instep/internal/front/ir"
 )
@@ -211,6 +212,16 @@ func (l *limits) record(sightings []*sighting, hasEnoughNodes bool) {
 			return isAlike && (other.crosses() || n.hasChangedLimit() && (other.passesLimitOf(s) || s.passesLimitOf(other)))
 		})
 	}
+}
+
+// isAsserted reports whether the jump is in an assertion, or in a condition above one.
+func (j *jump) isAsserted() bool {
+	for e := range j.effects {
+		if strings.HasPrefix(e.label, asserts) {
+			return true
+		}
+	}
+	return false
 }
 
 // isJudged reports whether the searches have shown enough of the jump.

@@ -21,9 +21,10 @@ type merger struct {
 	old    *transplant
 	design *ir.Design // which has only the nodes' processes
 	edits  []edit
-	texts  map[edit]pair[uint64] // digests of what the versions say there
-	way    edit                  // the calls that lead to the code that is being merged
-	asks   map[*ir.Def]int       // the questions whether an edit is undone, with its number
+	texts  map[edit]pair[uint64]    // digests of what the versions say there
+	within map[edit]map[uint64]bool // the same for each piece of the edit for some strings
+	way    edit                     // the calls that lead to the code that is being merged
+	asks   map[*ir.Def]int          // the questions whether an edit is undone, with its number
 	strays []stray
 	// ofConstants has the numbers of the edits that are only a constant with another value.
 	ofConstants map[int]bool
@@ -48,6 +49,7 @@ func (cs *changes) merge(codes pair[*nodeCode]) *merger {
 	n := namingOf(codes)
 	m := &merger{design: new(*codes[1].Design), merging: map[*ir.Def]*ir.Def{}, ofConstants: map[int]bool{}}
 	m.texts, m.asks, m.copies = map[edit]pair[uint64]{}, map[*ir.Def]int{}, map[*ir.Def][]*ir.Def{}
+	m.within = map[edit]map[uint64]bool{}
 	m.prover = &prover{
 		naming: n, deployed: cs.scales.deployed, levels: cs.levels(), words: cs.words, world: unknown("world"),
 		bound: map[*ir.Bound]*form{}, store: map[string]*form{}, open: map[*ir.Def]uint64{}, calls: map[callKey]*form{},
@@ -97,17 +99,40 @@ func (cs *changes) levels() map[string]bool {
 }
 
 func (m *merger) findStarts(codes pair[*nodeCode]) {
-	clear(m.store)
 	for _, old := range codes[0].Vars {
 		i := slices.IndexFunc(codes[1].Vars, func(v *ir.Var) bool { return m.nameOf(v) == m.nameOf(old) })
 		if i < 0 || old == codes[0].PC || !m.relevant[m.nameOf(old)] {
 			continue
 		}
-		if now := codes[1].Vars[i]; !m.agree(initial(old), initial(now)) {
-			e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, m.meaningOf(0, initial(old)), m.meaningOf(1, initial(now)))
-			m.starts = append(m.starts, start{m.number(e), pair[*ir.Var]{old, now}})
+		both := pair[*ir.Var]{old, codes[1].Vars[i]}
+		var forms pair[*form]
+		var texts pair[uint64]
+		for side, v := range both {
+			clear(m.store)
+			forms[side] = m.startOf(side, v)
+			texts[side] = m.meaningOf(side, initial(v))
+		}
+		if !same(forms[0], forms[1]) {
+			e := m.editAt(pair[diag.Pos]{old.Pos, both[1].Pos}, texts[0], texts[1])
+			m.starts = append(m.starts, start{m.number(e), both})
 		}
 	}
+	clear(m.store)
+}
+
+// startOf is the form of v's initial value, in which the variables that it reads have theirs.
+func (m *merger) startOf(side int, v *ir.Var) *form {
+	for _, read := range ir.Mentions(initial(v)) {
+		name := m.nameOf(read)
+		if m.store[name] != nil {
+			continue
+		}
+		m.store[name] = m.startOf(side, read)
+		if read.InitIn {
+			m.store[name] = event("member for "+name, m.store[name])
+		}
+	}
+	return m.formIn(side, initial(v))
 }
 
 // isStoredAtOnce reports whether a changed initial value is a change of stored data, and not only a setting in a variable.
@@ -124,7 +149,7 @@ func (m *merger) isStoredAtOnce(s start) bool {
 
 // meaningOf is a digest of e's text, and of its value if it is a constant.
 func (m *merger) meaningOf(side int, e *ir.Expr) uint64 {
-	return hashOf("", textOf(e), m.formIn(side, e).value.Digest())
+	return hashOf("", m.wordsOf(e), m.formIn(side, e).value.Digest())
 }
 
 // editAt is the edit at two places, as the present calls use it. old and now are digests of what the versions say there.
@@ -172,12 +197,14 @@ func (m *merger) editOf(e edit, agrees func() bool) edit {
 		return e
 	}
 	words := use{Pos: diag.Pos{File: fmt.Sprintf("%q", slices.Sorted(maps.Keys(m.absent)))}}
-	return edit{words, words}
+	all := edit{words, words}
+	m.within[all] = with(m.within[all], hashOf("", m.texts[e][0])+hashOf("", m.texts[e][1]), true)
+	return all
 }
 
 // armOf is the edit that gives a conditional an arm on one side.
 func (m *merger) armOf(side int, at diag.Pos, holds *ir.Expr, does uint64) edit {
-	e := m.loneEdit(side, at, hashOf("", textOf(holds), does))
+	e := m.loneEdit(side, at, hashOf("", m.wordsOf(holds), does))
 	return m.editOf(e, func() bool { return same(m.formIn(side, holds), known(value.Bool(false))) })
 }
 
@@ -381,7 +408,7 @@ func (m *merger) record(old, now *ir.Expr) *ir.Expr {
 			after.Args = append(after.Args, m.expr(nil, now.Args[i]))
 		}
 	}
-	e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, textOf(old), textOf(now))
+	e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, m.wordsOf(old), m.wordsOf(now))
 	return operation(ir.OpIf, m.undone(e), before, after)
 }
 
@@ -395,12 +422,12 @@ func (m *merger) cases(old, now []*ir.Expr, at pair[diag.Pos]) *ir.Expr {
 	for _, p := range align(len(arms[0])/2, len(arms[1])/2, likeness) {
 		switch i, j := 2*p[0], 2*p[1]; {
 		case i < 0:
-			arm := m.armOf(1, arms[1][j].Pos, arms[1][j], textOf(arms[1][j+1]))
+			arm := m.armOf(1, arms[1][j].Pos, arms[1][j], m.wordsOf(arms[1][j+1]))
 			e.Args = append(e.Args, alone(m, arm, func() []*ir.Expr {
 				return []*ir.Expr{operation(ir.OpAnd, operation(ir.OpNot, m.undone(arm)), m.expr(nil, arms[1][j])), m.expr(nil, arms[1][j+1])}
 			})...)
 		case j < 0:
-			isBack := m.undone(m.armOf(0, arms[0][i].Pos, arms[0][i], textOf(arms[0][i+1])))
+			isBack := m.undone(m.armOf(0, arms[0][i].Pos, arms[0][i], m.wordsOf(arms[0][i+1])))
 			e.Args = append(e.Args, operation(ir.OpAnd, isBack, m.old.expr(arms[0][i])), m.old.expr(arms[0][i+1]))
 		default:
 			e.Args = append(e.Args, m.expr(arms[0][i], arms[1][j]), m.expr(arms[0][i+1], arms[1][j+1]))

@@ -157,7 +157,7 @@ func (m *merger) pairStray(s stray, now computation, gone []computation) {
 		if now.likeness(old) == 0 {
 			break
 		}
-		e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, textOf(old.Expr), textOf(now.Expr))
+		e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, m.wordsOf(old.Expr), m.wordsOf(now.Expr))
 		*s.merged = *operation(ir.OpIf, m.undone(e), now.filled(m.old.expr(old.Expr), now.operands), new(*s.merged))
 	}
 }

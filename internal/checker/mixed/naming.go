@@ -8,12 +8,13 @@ import (
 
 // naming says which variables, labels and operators of the old version are which of the new one, and which of them matter.
 type naming struct {
-	renamed map[*ir.Var]*ir.Var // by an old variable
-	labels  map[string]string   // the same for labels
-	steps   []pair[*ir.Step]    // each new step, with the old one or nil
-	defs    map[*ir.Def]*ir.Def // by a new definition
-	isLocal map[*ir.Def]bool    // to an expression
-	pure    map[*ir.Def]bool
+	renamed  map[*ir.Var]*ir.Var // by an old variable
+	labels   map[string]string   // the same for labels
+	steps    []pair[*ir.Step]    // each new step, with the old one or nil
+	defs     map[*ir.Def]*ir.Def // by a new definition
+	isLocal  map[*ir.Def]bool    // to an expression
+	isPaired map[*ir.Def]bool    // of either version, if the nodes of both call it
+	pure     map[*ir.Def]bool
 
 	// shown has the variables that are stored, or that others see. relevant also has all that can reach those.
 	shown, relevant map[string]bool
@@ -23,7 +24,7 @@ type naming struct {
 func namingOf(codes pair[*nodeCode]) *naming {
 	n := &naming{
 		renamed: map[*ir.Var]*ir.Var{}, labels: map[string]string{}, defs: map[*ir.Def]*ir.Def{},
-		isLocal: map[*ir.Def]bool{}, pure: map[*ir.Def]bool{},
+		isLocal: map[*ir.Def]bool{}, isPaired: map[*ir.Def]bool{}, pure: map[*ir.Def]bool{},
 		shown: map[string]bool{}, relevant: map[string]bool{}, used: map[*ir.Bound]bool{},
 	}
 	n.pairVariables(codes)
@@ -131,11 +132,21 @@ func (n *naming) pairDefinitions(codes pair[*nodeCode]) {
 				}
 			}, usedBy(step.Body)...)
 		}
+		for _, v := range code.Vars {
+			ir.Reach(func(e *ir.Expr) {
+				if e.Op == ir.OpLambda {
+					n.isLocal[e.Def] = !slices.Contains(code.Defs, e.Def)
+				}
+			}, initial(v))
+		}
 	}
 	for side := range called {
 		called[side] = slices.DeleteFunc(called[side], func(d *ir.Def) bool { return n.isLocal[d] })
 	}
 	n.pairByName(called[0], called[1])
+	for now, old := range n.defs {
+		n.isPaired[old], n.isPaired[now] = true, true
+	}
 }
 
 func (n *naming) pairByName(olds, news []*ir.Def) {

@@ -74,7 +74,7 @@ func (p *prover) form(e *ir.Expr) *form {
 	case ir.OpString:
 		return known(value.String(e.Str))
 	case ir.OpLet:
-		return p.form(e.Args[0])
+		return p.inside(e)
 	case ir.OpVar, ir.OpOwn:
 		if e.Op == ir.OpVar && e.Var.PerSelf {
 			return applied(e.Op, "", p.held(p.nameOf(e.Var)))
@@ -106,9 +106,9 @@ func (p *prover) form(e *ir.Expr) *form {
 		return p.call(e.Def, args)
 	case e.Op == ir.OpExists:
 		args[0] = args[0].not()
-		return applied(ir.OpForall, "", args...).not()
+		return p.binding(ir.OpForall, args...).not()
 	case e.Binders != nil:
-		return applied(e.Op, "", args...)
+		return p.binding(e.Op, args...)
 	case e.Op != ir.OpBound:
 		return p.primitive(e, args)
 	case p.bound[e.Bound] == nil:
@@ -119,6 +119,25 @@ func (p *prover) form(e *ir.Expr) *form {
 		return p.bound[e.Bound].operator(args)
 	}
 	return applied(ir.OpCall, "", append(args, p.bound[e.Bound])...)
+}
+
+// binding is an operator that binds the innermost names. Those go by their depth, so the form must say which that is:
+// it may be used under other binders than it was made under, and its own names would then be taken for theirs.
+func (p *prover) binding(op ir.Op, args ...*form) *form {
+	return applied(op, fmt.Sprint("binds ", p.depth), args...)
+}
+
+// inside is the value of a LET. Its definitions are new ones each time, which see other values,
+// so a call of one is no recursion of that which an outer use of the same LET has open.
+func (p *prover) inside(let *ir.Expr) *form {
+	for _, d := range let.Defs {
+		p.isLocal[d] = true
+		if depth, isOpen := p.open[d]; isOpen {
+			delete(p.open, d)
+			defer func() { p.open[d] = depth }()
+		}
+	}
+	return p.form(let.Args[0])
 }
 
 func (p *prover) forms(exprs []*ir.Expr) (forms []*form) {
@@ -250,7 +269,7 @@ func (p *prover) body(d *ir.Def) *form {
 	for _, param := range d.Params {
 		defer p.bindAny(param)()
 	}
-	return applied(ir.OpLambda, "", p.form(d.Body))
+	return p.binding(ir.OpLambda, p.form(d.Body))
 }
 
 func (p *prover) held(variable string) *form { return ending{store: p.store}.held(variable) }

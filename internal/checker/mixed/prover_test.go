@@ -122,14 +122,77 @@ func (s speller) state() []*ir.Expr {
 	}
 }
 
+// nested gives a count within a count, and another spelling of it with the same names or a wrong one.
+// In the first, the inner count is an argument of an operator, so its form is made outside the outer one.
+func (s speller) nested() (old, now *ir.Expr) {
+	i, j, given := &ir.Bound{Name: "i"}, &ir.Bound{Name: "j"}, &ir.Bound{Name: "given"}
+	named := func(b *ir.Bound) *ir.Expr { return &ir.Expr{Op: ir.OpBound, Bound: b} }
+	counting := func(b *ir.Bound, holds *ir.Expr) *ir.Expr {
+		over := []ir.Binder{{Names: []*ir.Bound{b}, Set: operation(ir.OpRange, number(-2), number(2))}}
+		return operation(ir.OpCardinality, &ir.Expr{Op: ir.OpFilter, Binders: over, Args: []*ir.Expr{holds}})
+	}
+	inside, outside, bound := s.comparison(), s.comparison(), s.integer(1)
+	inner := func(b *ir.Bound) *ir.Expr { return counting(j, operation(inside, named(b), bound)) }
+	outer := func(e *ir.Expr) *ir.Expr { return counting(i, operation(outside, named(i), e)) }
+	d := &ir.Def{Name: "Outer", Params: []*ir.Bound{given}, Body: outer(named(given))}
+	old = &ir.Expr{Op: ir.OpCall, Def: d, Args: []*ir.Expr{inner(j)}}
+	if s.IntN(2) == 0 {
+		old = outer(inner(j))
+	}
+	return old, s.respelt(outer(inner([]*ir.Bound{i, j}[s.IntN(2)])))
+}
+
+func newProver() (*prover, *nodeCode) {
+	code := &nodeCode{machine: eval.New(&ir.Design{}).Machine()}
+	n := &naming{pure: map[*ir.Def]bool{}}
+	return &prover{naming: n, deployed: pair[*nodeCode]{code, code}, bound: map[*ir.Bound]*form{}, calls: map[callKey]*form{}}, code
+}
+
+// requireAlike evaluates two expressions in random states, and counts those in which both are defined.
+func (s speller) requireAlike(t *testing.T, code *nodeCode, round int, old, now *ir.Expr) (compared int) {
+	t.Helper()
+	for range 60 {
+		state, holes := s.state(), computation{holes: s.names}
+		var values pair[value.Value]
+		var isDefined pair[bool]
+		for side, e := range []*ir.Expr{old, now} {
+			values[side], isDefined[side] = code.evaluate(holes.filled(e, state))
+		}
+		if !isDefined[0] || !isDefined[1] {
+			continue
+		}
+		if compared++; !alike(values[0], values[1]) {
+			t.Fatalf("round %d: the prover takes %s for %s", round, values[0], values[1])
+		}
+	}
+	return compared
+}
+
+func newSpeller() speller {
+	return speller{rand.New(rand.NewPCG(1, 2)), []*ir.Bound{{Name: "x"}, {Name: "y"}, {Name: "w"}, {Name: "s"}, {Name: "r"}}}
+}
+
+func TestTheProverTellsBoundNamesApart(t *testing.T) {
+	t.Parallel()
+	s, compared := newSpeller(), 0
+	for round := range 200 {
+		p, code := newProver()
+		if old, now := s.nested(); p.agree(old, now) {
+			compared += s.requireAlike(t, code, round, old, now)
+		}
+	}
+	if compared < 1000 {
+		t.Errorf("only %d states were compared", compared)
+	}
+}
+
 func TestWhatTheProverShowsTheEvaluatorFinds(t *testing.T) {
 	t.Parallel()
-	s := speller{rand.New(rand.NewPCG(1, 2)), []*ir.Bound{{Name: "x"}, {Name: "y"}, {Name: "w"}, {Name: "s"}, {Name: "r"}}}
+	s := newSpeller()
 	const rounds = 4000
 	var missed, slipsShown int
 	for round := range rounds {
-		code := &nodeCode{machine: eval.New(&ir.Design{}).Machine()}
-		p := &prover{naming: &naming{}, deployed: pair[*nodeCode]{code, code}, bound: map[*ir.Bound]*form{}}
+		p, code := newProver()
 		old := []func(int) *ir.Expr{s.integer, s.condition, s.record}[round%3](1 + round/3%3)
 		missed += count(!p.agree(old, s.respelt(old)))
 		now := s.respelt(s.slipped(old))
@@ -137,17 +200,7 @@ func TestWhatTheProverShowsTheEvaluatorFinds(t *testing.T) {
 			continue
 		}
 		slipsShown++
-		for range 60 {
-			state, holes := s.state(), computation{holes: s.names}
-			var values pair[value.Value]
-			var isDefined pair[bool]
-			for side, e := range []*ir.Expr{old, now} {
-				values[side], isDefined[side] = code.evaluate(holes.filled(e, state))
-			}
-			if isDefined[0] && isDefined[1] && !alike(values[0], values[1]) {
-				t.Fatalf("round %d: the prover takes %s for %s", round, values[0], values[1])
-			}
-		}
+		s.requireAlike(t, code, round, old, now)
 	}
 	t.Logf("%d of %d respellings were missed, and %d slips were harmless", missed, rounds, slipsShown)
 	if missed > rounds/50 || slipsShown < rounds/10 {

@@ -122,6 +122,11 @@ type tracer struct {
 	yields  *ir.Bound // the name that the Read around this statement binds
 	sent    []*ir.Var
 	reached map[target]*big.Int
+
+	at       *ir.Step
+	arrivals map[*ir.Step]*big.Int // the edits that decide whether a process comes to a step
+	onward   *big.Int              // those that this step hands on to the next
+	decides  *big.Int              // those that this step is run under
 }
 
 // cause is a condition above a statement, or one that has been waited for.
@@ -136,6 +141,7 @@ type cause struct {
 // claims gives each edit of the deployed versions with its targets.
 func (m *merger) claims(sent []*ir.Var) map[edit][]target {
 	t := &tracer{merger: m, names: map[*ir.Bound]influence{}, kept: map[*ir.Var]influence{}, sent: sent, reached: map[target]*big.Int{}}
+	t.arrivals = map[*ir.Step]*big.Int{}
 	for _, s := range m.starts {
 		if !m.isStoredAtOnce(s) {
 			t.kept[s.variable[1]] = editsIn(s.number)
@@ -150,6 +156,9 @@ func (m *merger) claims(sent []*ir.Var) map[edit][]target {
 		before, size = size, 0
 		for _, f := range t.kept {
 			size += f.size()
+		}
+		for _, edits := range t.arrivals {
+			size += influence{"": {edits}}.size()
 		}
 	}
 	claims := map[edit][]target{}
@@ -171,7 +180,36 @@ func editsIn(number int) influence {
 func (t *tracer) step(step *ir.Step) {
 	clear(t.store)
 	t.held, t.causes = map[*ir.Var]influence{}, nil
+	t.at, t.decides, t.onward = step, t.arrivals[step], t.arrivals[step]
+	if t.storesOrSends(step) {
+		t.onward = nil
+	}
 	t.block(step.Body)
+}
+
+func (t *tracer) storesOrSends(step *ir.Step) (does bool) {
+	ir.WalkModels(step.Body, func(s ir.Stmt) {
+		switch s := s.(type) {
+		case *ir.Assign:
+			does = does || s.Var.Durable || s.Var.Lazy
+		case *ir.Write:
+			does = does || slices.Contains(t.sent, s.View.Var)
+		}
+	})
+	return does
+}
+
+// jump makes the conditions above a goto those of the step that it leads to.
+func (t *tracer) jump(label string) {
+	for _, to := range t.at.Process.Steps {
+		if to.Label != label || to == t.at {
+			continue
+		}
+		t.arrivals[to] = union(t.arrivals[to], t.onward)
+		for _, c := range t.causes {
+			t.arrivals[to] = union(t.arrivals[to], c.edits)
+		}
+	}
 }
 
 func (t *tracer) block(body []ir.Stmt) {
@@ -183,6 +221,8 @@ func (t *tracer) block(body []ir.Stmt) {
 			t.names[s.Name] = t.of(s.Set)
 		case *ir.Yield:
 			t.names[t.yields] = t.names[t.yields].and(t.caused(t.of(s.Value)))
+		case *ir.Goto:
+			t.jump(s.Label)
 		case *ir.Await:
 			t.causes = append(t.causes, cause{edits: t.of(s.Cond).cause()})
 		case *ir.Assign:
@@ -271,7 +311,7 @@ func (t *tracer) conditional(s *ir.If) {
 
 // caused is a value that a statement gives, under the conditions above it.
 func (t *tracer) caused(f influence) influence {
-	all := noEdits
+	all := union(t.decides)
 	for _, c := range t.causes {
 		all = union(all, c.edits)
 	}

@@ -19,6 +19,9 @@ type effect struct {
 	terms []*term
 }
 
+// asserts begins the label of an assertion, which stops its node if it fails.
+const asserts = "assert"
+
 // scope says what the local names stand for, and which recursive calls are being unfolded.
 type scope struct {
 	values    map[*ir.Bound]*term
@@ -165,6 +168,8 @@ func (u *unfolding) block(body []ir.Stmt, in scope, outer *site, guards ...*term
 		case *ir.Choose:
 			in.values = with(in.values, s.Name, elementOf(s.Name.Name, operands[0]))
 			guards = slices.Insert(guards, 0, operands[0])
+		case *ir.Assert:
+			does(asserts)
 		case *ir.Goto:
 			does("goto " + s.Label)
 		case *ir.Assign:
@@ -219,6 +224,8 @@ func operandsOf(s ir.Stmt) (operands []**ir.Expr) {
 	case *ir.Await:
 		return append(operands, &s.Cond)
 	case *ir.If:
+		return append(operands, &s.Cond)
+	case *ir.Assert:
 		return append(operands, &s.Cond)
 	case *ir.For:
 		return append(operands, &s.From, &s.To)

@@ -50,6 +50,13 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 				charge, "with (rate = Rate) { books := [shown |-> rate, kept |-> books.kept + rate"+part+"]; };"),
 			old: rate, next: raised,
 		},
+		"a condition of a jump": {
+			both: []string{
+				"applied := applied + 1;", "", charge, "if (Rate > 0) { goto full; } else { goto flat; };", "            };\n        };\n    }",
+				"}; };\n full: applied := applied + 1; balance := balance + 1" + part + "; goto serve;\n flat: applied := applied + 1; goto serve; }",
+			},
+			old: rate, next: raised,
+		},
 		"one variable for a reply and a balance": {
 			both: append(withVariable("rate = Rate,"), reply, "balance |-> rate]", charge, "balance := balance + rate"+part+";"),
 			old:  rate, next: raised,

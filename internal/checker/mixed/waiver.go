@@ -12,10 +12,13 @@ import (
 
 // idOf is the name by which a waiver goes for an edit, at all its uses and in both directions.
 // It follows from what both versions say there, so it stays when lines move, and lapses when the code changes again.
-func idOf(e edit, texts pair[uint64], codes pair[*nodeCode]) string {
+func (m *merger) idOf(e edit, codes pair[*nodeCode]) string {
 	var sum uint64
 	for side, u := range e {
-		sum += hashOf(codes[side].line(u), texts[side])
+		sum += hashOf(codes[side].line(u), m.texts[e][side])
+	}
+	for piece := range m.within[e] {
+		sum += piece
 	}
 	return shortID(hashOf("", sum))
 }
@@ -33,7 +36,23 @@ func (n *nodeCode) line(u use) string {
 // textsOf is a digest of some statements as they are written.
 func (m *merger) textsOf(side int, body []ir.Stmt) (digest uint64) {
 	ir.WalkStmts(body, func(s ir.Stmt) { digest = hashOf("", digest, m.lineOf(side, s)) })
-	return digest
+	return digest + m.loneTexts(usedBy(body)...)
+}
+
+// wordsOf is a digest of an expression as it is written.
+func (m *merger) wordsOf(e *ir.Expr) uint64 { return textOf(e) + m.loneTexts(e) }
+
+// loneTexts is a digest of the operators that some code calls, and that only its own version has.
+// Those have no edits of their own, so they are part of what the code says.
+func (m *merger) loneTexts(roots ...*ir.Expr) (sum uint64) {
+	met := map[*ir.Def]bool{}
+	ir.Reach(func(e *ir.Expr) {
+		if d := e.Def; d != nil && d.Body != nil && !met[d] && !m.isPaired[d] {
+			met[d] = true
+			sum += hashOf(d.Name, textOf(d.Body))
+		}
+	}, roots...)
+	return sum
 }
 
 // name gives each need an id. That follows from its place and from all the edits, so it lapses if anything else changes too.

@@ -109,7 +109,7 @@ func (w *witness) compareStarts(s start, models pair[*nodeCode]) {
 			if machine := models[side].machine; err == nil && v.Own == nil {
 				values[side], err = machine.Const(v.Init)
 			} else if err == nil {
-				err = machine.Do(func() { values[side] = machine.ConstOf(v.Own, v.Process.Self, self) })
+				err = machine.Do(func() { values[side] = machine.ConstOf(atStart(v.Own), v.Process.Self, self) })
 			}
 			values[side] = value.Keep(values[side])
 		}
@@ -122,6 +122,14 @@ func (w *witness) compareStarts(s start, models pair[*nodeCode]) {
 			w.follow(s.number, now, values[1], values[0])
 		}
 	}
+}
+
+// atStart is e with their initial values in place of the process's variables among its operands.
+func atStart(e *ir.Expr) *ir.Expr {
+	if e.Op == ir.OpOwn && e.Var.Own != nil && !e.Var.InitIn {
+		return atStart(e.Var.Own)
+	}
+	return withArgs(e, atStart)
 }
 
 // watch makes a mixed model show its states to w. It leaves out those from which the search does not go on.
@@ -377,10 +385,10 @@ func (w *witness) covers(a, b *successors) bool {
 	return !slices.ContainsFunc(b.all, func(s successor) bool { return !w.has(a, s) })
 }
 
-// differences gives the volatile variables in which two successors differ.
+// differences gives the volatile variables, and the label, in which two successors differ.
 func (w *witness) differences(s, t successor) (vars []*ir.Var) {
 	for i, v := range w.design.Vars {
-		if s.state[i] != t.state[i] && !w.isShown[i] && !alike(s.state[i], t.state[i]) {
+		if s.state[i] != t.state[i] && (!w.isShown[i] || v == w.design.PC) && !alike(s.state[i], t.state[i]) {
 			vars = append(vars, v)
 		}
 	}
