@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"instep/internal/front/ir"
-	"instep/internal/front/lower"
 	"instep/internal/model/eval"
 	"instep/internal/model/layout"
 	"instep/runtime/schema"
@@ -27,9 +26,7 @@ func (h Holding) IsWithin(other Holding) bool {
 
 // Holdings says which node has what of a design's stored globals. The design has been compiled to the schema s, perhaps by an earlier release.
 func Holdings(o Options, s *schema.Schema) (all []Holding, err error) {
-	production := o.production()
-	production.Vet = false
-	loaded, err := lower.Open(production)
+	loaded, err := o.openBuilt()
 	if err != nil {
 		return nil, err
 	}

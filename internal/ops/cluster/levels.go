@@ -3,8 +3,10 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 
+	"instep/internal/compile/build"
 	"instep/internal/engine/process/admin"
 	"instep/runtime/declare"
 	"instep/runtime/schema"
@@ -12,6 +14,30 @@ import (
 
 // A design may count its features in levels. Its nodes agree among themselves to use a level once all
 // know it. Before a node goes back to a version that knows less, the tool tells its group to use less.
+
+// enabledAt is TLA+ text for the added commands that the store uses at a level.
+const enabledAt = `SelectSeq(NewCommands, LAMBDA name : ~IsDisabled([op |-> name], %d))`
+
+// keepCommands refuses a target that lacks an added command which the source's nodes would go on taking at the target's level.
+// Levels are only numbers, and two versions of the store may count different things with one.
+func keepCommands(source, target *version) error {
+	if source.Schema.Level == 0 {
+		return nil
+	}
+	design := build.Options{Project: source.Project, Lib: source.Lib, Constants: source.Constants}
+	enabled, err := build.Evaluate(design, fmt.Sprintf(enabledAt, target.Schema.Level))
+	if err != nil {
+		return nil // a design of another kind does not say what its levels stand for
+	}
+	for _, name := range enabled.Items() {
+		op := schema.Literal{Text: name.Text()}
+		if slices.Contains(source.Schema.Symbols, op) && !slices.Contains(target.Schema.Symbols, op) {
+			return fmt.Errorf("nothing was changed: the design lacks the cluster's added command %q, and its level %d does not turn that off\n"+
+				"    hint: keep the command, in its place in NewCommands; a later upgrade can take commands from the end of that list", op.Text, target.Schema.Level)
+		}
+	}
+	return nil
+}
 
 // levelOf is the level that a node's data uses, if its design counts levels.
 func levelOf(n Node) (level int64, counts bool) {

@@ -334,6 +334,11 @@ func (f *Folder) requireFit(source, target *version, stop bool) error {
 	} else if host := f.firstRemembered(f.allHosts()); host >= 0 && !stop {
 		return &NeedsStop{Reason: fmt.Sprintf(wouldBeRevived, host)}
 	}
+	if !stop {
+		if err := keepCommands(source, target); err != nil {
+			return err
+		}
+	}
 	return requireStorage(source.Schema, target.Schema)
 }
 
