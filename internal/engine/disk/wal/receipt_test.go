@@ -11,6 +11,7 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
+	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -64,6 +65,45 @@ func TestTheReceiptShowsAnOldDiskAfterAReboot(t *testing.T) {
 	expect("accepting the loss", rebooted(t, "old", wal.Need{}, short), nil)
 	expect("the accepted copy", rebooted(t, "old", latest, short), nil)
 	expect("the longer history that was given up", rebooted(t, "data", latest), wal.ErrLostData)
+}
+
+// isRefuted starts a log again, and reports whether its boot says that flushed blocks are gone.
+func isRefuted(t *testing.T, folder string) bool {
+	if err := rebooted(t, folder, wal.Need{}); err != nil {
+		t.Fatal(err)
+	}
+	found, err := record.List(os.DirFS(folder))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return found.Segments[len(found.Segments)-1].Boot.Refuted
+}
+
+// withoutReceipt writes a log and leaves the receipt as it was, as release 262fd4c does.
+func withoutReceipt(t *testing.T, folder string) error {
+	return errors.Join(os.Link("receipt", "kept"), os.Remove("receipt"), rebooted(t, folder, wal.Need{}, []byte("a")), os.Rename("kept", "receipt"))
+}
+
+func TestADiskFromBeforeReceiptsIsRefuted(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(os.WriteFile("receipt", nil, 0o600), withoutReceipt(t, "first"), rebooted(t, "second", wal.Need{}, []byte("b"))); err != nil {
+		t.Fatal(err)
+	}
+	if !isRefuted(t, "first") {
+		t.Error("a disk that had been replaced came back, and passed for the latest")
+	}
+}
+
+func TestADiskThatWasReplacedWithoutReceiptsIsNotRefuted(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(rebooted(t, "first", wal.Need{}, []byte("b")), withoutReceipt(t, "second")); err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if isRefuted(t, "second") {
+		wrong = errors.New("the receipt of the disk before refutes the latest")
+	}
+	known.Issue(t, "a-stale-receipt-gives-a-false-gap", wrong)
 }
 
 func TestAGarbledPageLeavesTheReceipt(t *testing.T) {

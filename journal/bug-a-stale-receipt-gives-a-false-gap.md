@@ -1,0 +1,21 @@
+# A receipt from before a reversal gives a false gap
+
+**Found by** an independent tester (a model), in [an earlier fix](bug-an-old-disk-looks-like-a-power-cut.md). It is **open**.
+
+**How it showed.** A cluster of 262fd4c was upgraded and reversed, had one disk replaced, and was upgraded again. `verify` then exited with 3, for a gap at a clean restart. No data was lost but that disk's tail.
+
+**Cause.** 262fd4c keeps no receipt, so the one from before the reversal still names the old disk's log. A receipt for another log is taken as proof that an old disk has come back.
+
+**What was tried.** The bug's files look like those of a real loss: a disk is replaced under 262fd4c, the cluster is upgraded, and the first disk comes back.
+Both have a log that only 262fd4c wrote, and a receipt for another. Only the order of the two logs differs, and 262fd4c records nothing about the log that it replaces.
+
+| Idea | Why not |
+| --- | --- |
+| Ignore a receipt for another log | Tried: the false gap goes, and the real loss passes. By reading, it does no better if only logs of 262fd4c are excused. |
+| Remove the receipt in the reversal | By reading: any older disk that comes back while the cluster is reversed then passes. |
+| Believe the witness | By reading: 262fd4c's witness also vouches for an old disk, once it has run on it. A reboot takes the witness away. |
+| Compare the log's founding with the receipt's clock | By reading: a clock can go back, and the first segment is soon deleted. |
+
+**Way round.** Delete that host's `run/host-N.*.flushed` before the second upgrade. The tester's case then passes.
+
+**Tests.** In `wal`, `TestADiskThatWasReplacedWithoutReceiptsIsNotRefuted` is expected to fail. `TestADiskFromBeforeReceiptsIsRefuted` has the real loss, which a fix must still see.
