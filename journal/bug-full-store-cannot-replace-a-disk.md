@@ -9,3 +9,6 @@ Found by an independent tester (a model), in [an earlier fix](bug-snapshot-passe
 **Tests.** `TestAFullStoreReplacesADisk` and `TestASnapshotWaitsForRoom` in `cluster`.
 
 **Cost.** A snapshot no longer waits for a full disk budget.
+
+**Checked less than before.** The wait now needs `Shortages`, which only `forget.cfg` sets, and that has neither `LullsHeal` nor `CommittedEntriesAreKept`. `transfer.cfg` has both, and its `Pressures` used to allow the wait.
+An independent tester (a model) saw this by reading.

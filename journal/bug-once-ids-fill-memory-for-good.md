@@ -14,3 +14,5 @@ The random walks of `forget.cfg` missed the plant that ignores the level, which 
 **Dropped.** Counting an id's real 360 bytes, which only moves the limit. Forgetting whenever memory is full: a store that is full of data would lose its ids for nothing.
 
 **Cost.** Such a group remembers less than 8 MiB, so a late retry may get `ERR ticket too old`. Writes get `OOM` for about 2 s before each halving.
+
+**Not checked.** No property requires full memory before ids are forgotten. An independent tester (a model) found that `pressure >= 0` in `IsCramped` passes `shed.cfg` and `forget.cfg`.

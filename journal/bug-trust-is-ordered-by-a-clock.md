@@ -15,3 +15,5 @@ It ignores any other higher term. So the majority that `trust` gathered keeps it
 **Cost.** A node that has missed two runs, or whose run the next knew nothing of, needs its disk emptied. A group can be trusted 900 times.
 
 **Left.** Two unconnected runs draw the same tag once in 9,999 times. A tester then found two more bugs, in [a third run](bug-a-third-trust-revives-a-given-up-era.md) and in [the hints](bug-hosts-point-to-a-given-up-leader.md).
+
+**Not checked.** No model has both a lost disk and a run that knows nothing of the last: only `eras.cfg` has such runs, and it only reboots. An independent tester (a model) saw this by reading.
