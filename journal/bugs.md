@@ -11,6 +11,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
 - [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
+- [A receipt from before a reversal gives a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
 - [A reply of `NULL` on a typed port stopped the node](bug-a-null-reply-stops-the-node.md)
 
 ## Fixed
@@ -29,6 +30,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A silent name server stopped a host's loop, and made `status` call all nodes unreachable](bug-a-dead-name-server-stops-a-hosts-loop.md)
 - [`check` crashed on a module with its own `DiskWrite`](bug-a-definition-named-diskwrite-crashes-check.md)
 - [A command that wrote a derived key tore backups](bug-a-derived-key-tears-a-backup.md)
+- [An upgrade from 262fd4c that dropped an added command left it on](bug-level-32-passes-for-an-old-clusters-command.md)
 - [A `@durable` comment that belonged to no declaration was ignored](bug-a-detached-durable-mark-is-ignored.md)
 - [Messages for a process that was done blocked the others of its node](bug-a-done-thread-blocks-its-senders.md)
 - [After a fast clock, `verify` did not wait for the checkers](bug-a-fast-clock-makes-verify-pass-unchecked-events.md)
