@@ -12,6 +12,8 @@
 **Tests.** A row each of `TestAChangeThatNoSearchSeesIsNotPassed` and `TestWhatIsSeenOfAnEditDoesNotHideTheRest`, `TestTheLimitOfANewAssertionMustBeCrossed`,
 `TestAWaiverLapsesWhenANewOperatorIsRewritten` and `TestTheTestsForANewStringAreOneEdit`. All failed before.
 
+**What failed.** The first rule for jumps refused harmless changes: of an `await` before a label, and of an `if` whose arms go to one label. `TestAHarmlessChangeBeforeAJumpIsPassed` has those.
+
 **Cost.** The store's waivers have new ids for the same edits and limits: 186 in place of 182.
 
 **What is left.** A jump is followed up to the first step that stores or sends, and a return to a step's own label is not followed. An assertion without a limit is judged only as far as the searches go.

@@ -136,6 +136,25 @@ func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
 	}
 }
 
+func TestAHarmlessChangeBeforeAJumpIsPassed(t *testing.T) {
+	const request = `if (self = 1 /\ r.body > 0) {`
+	twoSteps := append(withVariable("seen = 0, \\* @durable"), "applied := applied + 1;", "pay: applied := applied + 1;")
+	for name, test := range map[string]struct{ old, next []string }{
+		"a longer wait":  {next: []string{"await applied < Len(log);", "await applied + 1 < Len(log);"}},
+		"a shorter wait": {old: []string{"await applied < Len(log);", "await applied + 1 < Len(log);"}},
+		"one label after both arms": {
+			old:  []string{"await applied < Len(log);", "await applied < Len(log); if (applied = 0) { seen := 1; goto pay; } else { seen := 2; goto pay; };"},
+			next: []string{"await applied < Len(log);", "await applied < Len(log); if (applied = 1) { seen := 1; goto pay; } else { seen := 2; goto pay; };"},
+		},
+		"another step": {next: []string{request, `if (self = 1 /\ r.body > 1) {`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireVerdict(t, bank(t, test.old, twoSteps), bank(t, test.next, twoSteps), explore.OK, "")
+		})
+	}
+}
+
 func TestAWaiverIsForTheEditsThatItNames(t *testing.T) {
 	t.Parallel()
 	respelt := []string{"r.body > 0", `r.body > 0 /\ applied >= 0`}

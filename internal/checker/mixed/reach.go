@@ -136,6 +136,8 @@ type cause struct {
 	// an unknown for whether each of them is undone.
 	own   *big.Int
 	holds *form
+	// keepsWay says that the step goes on at one label, whether the condition holds or not.
+	keepsWay bool
 }
 
 // claims gives each edit of the deployed versions with its targets.
@@ -207,7 +209,9 @@ func (t *tracer) jump(label string) {
 		}
 		t.arrivals[to] = union(t.arrivals[to], t.onward)
 		for _, c := range t.causes {
-			t.arrivals[to] = union(t.arrivals[to], c.edits)
+			if !c.keepsWay {
+				t.arrivals[to] = union(t.arrivals[to], c.edits)
+			}
 		}
 	}
 }
@@ -285,6 +289,7 @@ func (t *tracer) oneOf(bodies ...func()) {
 // conditional follows an if. An edit in an earlier arm's condition does nothing to an arm that excludes that.
 func (t *tracer) conditional(s *ir.If) {
 	edits, holds := t.of(s.Cond).cause(), t.formIn(1, s.Cond)
+	keepsWay := hasOneExit(s)
 	var own []*big.Int
 	ir.Reach(func(e *ir.Expr) {
 		if number, ok := t.asks[e.Def]; ok {
@@ -294,19 +299,40 @@ func (t *tracer) conditional(s *ir.If) {
 	t.oneOf(func() {
 		for i, c := range t.causes {
 			if c.own != nil && same(conjunction(c.holds, holds), known(value.Bool(false))) {
-				t.causes[i] = cause{edits: new(big.Int).AndNot(c.edits, c.own)}
+				t.causes[i] = cause{edits: new(big.Int).AndNot(c.edits, c.own), keepsWay: c.keepsWay}
 			}
 		}
-		t.causes = append(t.causes, cause{edits: edits})
+		t.causes = append(t.causes, cause{edits: edits, keepsWay: keepsWay})
 		t.block(s.Then)
 	}, func() {
-		c := cause{edits: edits}
+		c := cause{edits: edits, keepsWay: keepsWay}
 		if own != nil {
 			c.own, c.holds = union(own...), holds
 		}
 		t.causes = append(t.causes, c)
 		t.block(s.Else)
 	})
+}
+
+// hasOneExit reports whether each way through s ends in a goto, and all in the same.
+func hasOneExit(s ir.Stmt) bool {
+	labels := map[string]bool{}
+	ir.WalkStmts([]ir.Stmt{s}, func(s ir.Stmt) {
+		if jump, ok := s.(*ir.Goto); ok {
+			labels[jump.Label] = true
+		}
+	})
+	return len(labels) == 1 && alwaysJumps(s)
+}
+
+func alwaysJumps(s ir.Stmt) bool {
+	switch s.(type) {
+	case *ir.Goto:
+		return true
+	case *ir.If, *ir.Either:
+		return !slices.ContainsFunc(ir.Blocks(s), func(block *[]ir.Stmt) bool { return !slices.ContainsFunc(*block, alwaysJumps) })
+	}
+	return false
 }
 
 // caused is a value that a statement gives, under the conditions above it.

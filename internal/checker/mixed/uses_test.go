@@ -57,6 +57,14 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 			},
 			old: rate, next: raised,
 		},
+		"a jump past a step": {
+			both: []string{
+				"applied := applied + 1;", "", charge,
+				"if (Rate = 0) { goto flat; };\n full: balance := balance + 1" + strings.ReplaceAll(part, "applied", "applied + 1") + "; applied := applied + 1;",
+				"            };\n        };\n    }", "}; };\n flat: applied := applied + 1; goto serve; }",
+			},
+			old: rate, next: raised,
+		},
 		"one variable for a reply and a balance": {
 			both: append(withVariable("rate = Rate,"), reply, "balance |-> rate]", charge, "balance := balance + rate"+part+";"),
 			old:  rate, next: raised,

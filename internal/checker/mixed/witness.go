@@ -251,6 +251,7 @@ func (w *witness) weigh(number int, m move, now, without, old *successors) {
 			}
 		}
 	}
+	w.followJumps(number, m, now, without)
 	for i, s := range now.all {
 		other := without.find(s.shown)
 		if other == nil && len(now.all) == len(without.all) {
@@ -262,6 +263,27 @@ func (w *witness) weigh(number int, m move, now, without, old *successors) {
 		for _, v := range w.differences(s, *other) {
 			w.follow(number, v, ownPart(s.state, v, m.self), ownPart(other.state, v, m.self))
 		}
+	}
+}
+
+// followJumps notes the labels to which a move leads only with an edit, or only without it.
+// If the other move has none of its own, the process would have stayed where it is.
+func (w *witness) followJumps(number int, m move, now, without *successors) {
+	pc := w.design.PC
+	if pc == nil {
+		return
+	}
+	labelOf := func(s successor) value.Value { return ownPart(s.state, pc, m.self) }
+	onlyOf := func(moved, other *successors) value.Value {
+		for _, s := range moved.all {
+			if !slices.ContainsFunc(other.all, func(t successor) bool { return alike(labelOf(s), labelOf(t)) }) {
+				return labelOf(s)
+			}
+		}
+		return labelOf(moved.all[len(moved.all)-1]) // which does nothing
+	}
+	if held, other := onlyOf(now, without), onlyOf(without, now); !alike(held, other) {
+		w.follow(number, pc, held, other)
 	}
 }
 
@@ -385,10 +407,10 @@ func (w *witness) covers(a, b *successors) bool {
 	return !slices.ContainsFunc(b.all, func(s successor) bool { return !w.has(a, s) })
 }
 
-// differences gives the volatile variables, and the label, in which two successors differ.
+// differences gives the volatile variables in which two successors differ.
 func (w *witness) differences(s, t successor) (vars []*ir.Var) {
 	for i, v := range w.design.Vars {
-		if s.state[i] != t.state[i] && (!w.isShown[i] || v == w.design.PC) && !alike(s.state[i], t.state[i]) {
+		if s.state[i] != t.state[i] && !w.isShown[i] && !alike(s.state[i], t.state[i]) {
 			vars = append(vars, v)
 		}
 	}
