@@ -19,6 +19,7 @@ import (
 	"instep/gateway/jsonport"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/versions"
 )
 
 // upgrade runs the command, and gives its result and its message.
@@ -138,7 +139,10 @@ func TestAnUpgradeCanBeKilledResumedAndReversed(t *testing.T) {
 	for _, then := range [][]string{{"--reverse"}, {next}} {
 		c.upgradeUntil(2, kill, next)
 		c.restart()
-		c.upgrade(2, inCents(t, true), "--unchecked")
+		// The kill races with the last order. If that was given, all hosts change, and a third design may follow.
+		if folder := (versions.Folder{Cluster: c.Cluster}); folder.Chosen(0).Hash == "" || folder.Chosen(1).Hash == "" {
+			c.upgrade(2, inCents(t, true), "--unchecked")
+		}
 		c.upgrade(0, then...)
 		paid = c.requireMirrored(paid)
 	}
@@ -157,6 +161,9 @@ func TestAHostThatCannotConvertKeepsItsDesign(t *testing.T) {
 		t.Errorf("the refusal is %s", said)
 	}
 	c.requireModes("on", "legacy")
+	if _, said := c.upgrade(2, mirror(t), "--unchecked"); !strings.Contains(said, "another design is under way") {
+		t.Errorf("while the hosts ran two versions, the refusal of a third is %s", said)
+	}
 	c.askMode(1, "on")
 	c.upgrade(0, switchDesign(t, "v2"), "--unchecked")
 	c.requireModes("on", "on")
