@@ -56,7 +56,7 @@ func (e edit) String() string {
 	return e[1].String()
 }
 
-// target is a stored variable, a link or a port, or a field within it. The zero target stands for any.
+// target is a stored variable, a link or a port, or a field within it, by all the names that lead there. The zero target stands for any.
 type target struct{ variable, field string }
 
 func (t target) String() string {

@@ -17,16 +17,11 @@ func TestChangesThatPassAndShouldNot(t *testing.T) {
 		}
 		return errors.New("the change passes")
 	}
-	for name, books := range map[string]struct{ first, kept, made string }{
-		"two items of a tuple":   {"<<0, 0>>", "[2]", `<<d, books[2] + Max(Floor, log[applied] \div d)>>`},
-		"two fields of one name": {"[rate |-> [n |-> 0], n |-> 0]", ".n", `[rate |-> [n |-> d], n |-> books.n + Max(Floor, log[applied] \div d)]`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			both := append(withVariable("books = "+books.first+", \\* @durable"), charge, "with (d = Den) { books := "+books.made+"; };",
-				"balance[1] = balance[2]", "books[1]"+books.kept+" = books[2]"+books.kept)
-			known.Issue(t, "an-item-of-a-tuple-hides-a-changed-fee", passes(t, both, nil, doubled))
-		})
-	}
+	t.Run("two items of a tuple", func(t *testing.T) {
+		both := append(withVariable("books = <<0, 0>>, \\* @durable"), "balance[1] = balance[2]", "books[1][2] = books[2][2]",
+			charge, `with (d = Den) { books := <<d, books[2] + Max(Floor, log[applied] \div d)>>; };`)
+		known.Issue(t, "an-item-of-a-tuple-hides-a-changed-fee", passes(t, both, nil, doubled))
+	})
 	for name, tests := range map[string][2]string{
 		"a sum that can overflow":     {"n <= Den - balance", "balance + n <= Den"},
 		"a division before its guard": {`n # 1000 /\ n \div (1000 - n) >= 0`, `n \div (1000 - n) >= 0 /\ n # 1000`},

@@ -9,6 +9,7 @@ import (
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/layout"
 )
 
 // That an edit changes a reply says nothing of what it does to a balance. This file follows each edit through the
@@ -352,7 +353,11 @@ func (t *tracer) write(s *ir.Write) {
 		t.names[s.Arg] = t.of(s.Value)
 		t.block(s.Model)
 	} else if slices.Contains(t.sent, s.View.Var) {
-		t.reach(s.View.Var, t.caused(t.of(s.Value).and(t.of(s.Index).whole())))
+		message := t.of(s.Value)
+		if layout.View(s.View.Macro).Access().Index == layout.InValue {
+			message = message.at("body").and(message.at("to").whole()) // the link holds only the body
+		}
+		t.reach(s.View.Var, t.caused(message.and(t.of(s.Index).whole())))
 	}
 }
 
@@ -371,8 +376,7 @@ func (t *tracer) assign(v *ir.Var, f influence) {
 
 func (t *tracer) reach(v *ir.Var, f influence) {
 	for part, m := range f {
-		part = strings.TrimSuffix(part, ".")
-		to := target{t.nameOf(v), part[strings.LastIndex(part, ".")+1:]}
+		to := target{t.nameOf(v), strings.TrimSuffix(part, ".")}
 		t.reached[to] = union(t.reached[to], union(m[:]...))
 	}
 }

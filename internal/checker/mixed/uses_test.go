@@ -50,6 +50,11 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 				charge, "with (rate = Rate) { books := [shown |-> rate, kept |-> books.kept + rate"+part+"]; };"),
 			old: rate, next: raised,
 		},
+		"one name for two fields of one name": {
+			both: append(withVariable("books = [shown |-> [n |-> 0], n |-> 0], \\* @durable"), "balance[1] = balance[2]", "books[1].n = books[2].n",
+				charge, "with (rate = Rate) { books := [shown |-> [n |-> rate], n |-> books.n + rate"+part+"]; };"),
+			old: rate, next: raised,
+		},
 		"a condition of a jump": {
 			both: []string{
 				"applied := applied + 1;", "", charge, "if (Rate > 0) { goto full; } else { goto flat; };", "            };\n        };\n    }",

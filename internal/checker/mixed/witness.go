@@ -3,6 +3,7 @@ package mixed
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"instep/internal/front/ir"
@@ -316,19 +317,21 @@ func (w *witness) differIn(t target, a, b *successors) bool {
 	return !maps.Equal(changes(a), changes(b))
 }
 
-// digestOf is one of all that v has in a field, at any depth, or of v itself without a field.
-func digestOf(v value.Value, field string) (sum uint64) {
-	if field == "" {
-		return v.Digest()
+// digestOf is one of all that v has at a path of fields, through any collections, or of v itself without a path.
+func digestOf(v value.Value, path string) (sum uint64) {
+	if path == "" {
+		return hashOf("", v.Digest())
 	} else if kind := v.Kind(); kind != value.KindSeq && kind != value.KindSet && kind != value.KindFunc {
 		return 0
 	}
+	field, rest, _ := strings.Cut(path, ".")
 	for i, item := range v.Items() {
 		if v.Kind() == value.KindFunc && v.Key(i).Kind() == value.KindString && v.Key(i).Text() == field {
-			sum += hashOf("", item.Digest())
-		} else {
-			sum += digestOf(item, field)
+			return digestOf(item, rest)
 		}
+	}
+	for _, item := range v.Items() {
+		sum += digestOf(item, path)
 	}
 	return sum
 }
