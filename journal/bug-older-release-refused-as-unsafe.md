@@ -6,7 +6,7 @@ Later the upgrade from the last release exited with 3 too, since the store had g
 **Cause.** Any error of evaluation in a mixed model counted as a violation. And each change of the store can break the check of an upgrade to it, unnoticed.
 
 **Fix.** An error counts only in code that nodes or migrations run. One in a property, a ghost or a client gives `incomplete`, with its place.
-CI now checks the upgrades from 0.3.0 and from the release after it. Writing that test found three faults in the store's newest changes:
+A test now checks the upgrades from 0.3.0 and from the release after it. CI does not run it: it takes about 50 minutes of processor time, and its short searches cross some limits only by luck. Writing that test found three faults in the store's newest changes:
 
 - Its level was deployed as 1000, and an old design that today's tool compiles has room only for 0..63 in a report. It is 32.
 - Old nodes broke `ErasFollowByFacts`, which now allows for them.

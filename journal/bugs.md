@@ -10,9 +10,16 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A respelling that fails where the old code did not is shown to agree](bug-a-respelling-can-stop-a-node.md)
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
+- [After a garbled flush, a host refused the log that its shadow had mended](bug-a-mended-log-is-refused.md)
 - [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
-- [A receipt from before a reversal gives a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
+- [`split` passed code that it never ran](bug-split-passes-a-branch-that-it-never-ran.md)
 - [A reply of `NULL` on a typed port stopped the node](bug-a-null-reply-stops-the-node.md)
+- [The checked upgrade from an earlier release's store was refused](bug-older-release-refused-as-unsafe.md)
+- [A receipt from before a reversal gives a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
+- [A backup does not finish while leaders keep changing](bug-a-backup-does-not-outlive-a-leader.md)
+- [Converting data to a changed design passes the memory budget](bug-a-conversion-passes-the-memory-budget.md)
+- [Reads of large values that a new leader has not seen stall its other clients](bug-unseen-large-reads-stall-a-group.md)
+- [A command that a user added kept a snapshot from ending](bug-an-added-command-stalls-a-snapshot.md)
 
 ## Fixed
 
@@ -30,7 +37,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A silent name server stopped a host's loop, and made `status` call all nodes unreachable](bug-a-dead-name-server-stops-a-hosts-loop.md)
 - [`check` crashed on a module with its own `DiskWrite`](bug-a-definition-named-diskwrite-crashes-check.md)
 - [A command that wrote a derived key tore backups](bug-a-derived-key-tears-a-backup.md)
-- [An upgrade from 262fd4c that dropped an added command left it on](bug-level-32-passes-for-an-old-clusters-command.md)
 - [A `@durable` comment that belonged to no declaration was ignored](bug-a-detached-durable-mark-is-ignored.md)
 - [Messages for a process that was done blocked the others of its node](bug-a-done-thread-blocks-its-senders.md)
 - [After a fast clock, `verify` did not wait for the checkers](bug-a-fast-clock-makes-verify-pass-unchecked-events.md)
@@ -52,8 +58,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One standard port let `split` pass a design whose clients use a channel](bug-a-ping-port-hides-a-channels-split.md)
 - [The first rolling upgrade from the last release failed a right run](bug-a-plain-upgrade-fails-a-right-run.md)
 - [A power cut erased a failure](bug-a-power-cut-turns-fail-into-pass.md)
-- [The prover took different code for the same, and the replicas ended with different balances](bug-the-prover-confuses-names.md)
-- [`upgrade` overlooked edits in an initial value, a jump, an assertion and a waived operator](bug-edits-that-upgrade-overlooked.md)
 - [A quote in a reply hid a changed fee, and the replicas ended with different balances](bug-a-quote-hides-a-changed-fee.md)
 - [A machine's restart revived a node that keeps nothing on disk](bug-a-reboot-revives-a-forgetful-node.md)
 - [A migration made by an earlier release could not be reversed if it came with a new variable](bug-a-released-migration-cannot-be-reversed.md)
@@ -62,14 +66,18 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Two tries of a rotation left two passwords](bug-a-repeated-rotation-leaves-two-passwords.md)
 - [A replaced machine's disk kept its power](bug-a-replaced-disk-keeps-the-secret.md)
 - [A replaced host's log no longer said that it was replaced](bug-a-replaced-host-was-not-told-so.md)
+- [`replace` of one machine at a time gave the verdict `gaps`](bug-a-replaced-machine-leaves-a-gap.md)
 - [A restart lost an output's values, though `check` proved that no fault does](bug-a-restart-empties-an-output.md)
 - [An upgrade could not mend a group that a committed entry had stopped](bug-a-rolling-upgrade-cannot-mend-a-stopped-group.md)
 - [`simulate`, `chaos` and `judge` passed a wrong second reply](bug-a-second-reply-is-never-judged.md)
 - [A second `app.Start` in one process got past the host's lock, and released it](bug-a-second-start-in-one-process-takes-the-lock.md)
 - [A slow clock gave a well host a lost tail](bug-a-slow-clock-gives-a-well-host-a-lost-tail.md)
+- [A plain process that kept a table in a global stopped at its first use](bug-a-sole-nodes-table-stops-it.md)
 - [`down` said that a stopped cluster still ran, if another cluster had its ports](bug-a-stopped-released-cluster-is-said-to-run.md)
 - [A stray `cluster.toml` in a parent folder took root's files](bug-a-stray-cluster-file-takes-roots-files.md)
 - [`TestFollowGoesOnAfterADiskIsReplaced` failed on a busy machine](bug-a-test-copied-a-checkpoint-before-its-log.md)
+- [A test's kill raced with the last order of an upgrade](bug-a-test-raced-with-the-last-order-of-an-upgrade.md)
+- [A later `trust` gave the group to a node that had been left out](bug-a-third-trust-revives-a-given-up-era.md)
 - [A disk that garbled the page being written lost earlier, acknowledged writes](bug-a-torn-page-takes-acknowledged-writes.md)
 - [`check` asked for a line that the configuration had](bug-a-translation-alone-is-refused.md)
 - [One error of a resource's `Write` dropped the writes of 997 other steps](bug-a-write-error-drops-committed-writes.md)
@@ -79,7 +87,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [An invariant that was added to a running cluster's design was never checked](bug-added-invariant-is-never-checked.md)
 - [A specification's `\[\]P` was ignored for safety](bug-always-in-a-spec-is-ignored-for-safety.md)
 - [`acknowledge` exited with 0, and the verdict stayed `fail`](bug-an-acknowledgement-is-undone.md)
-- [A command that a user added kept a snapshot from ending](bug-an-added-command-stalls-a-snapshot.md)
 - [`defaultInitValue` in an `Any` was a string, and not `null`](bug-an-any-reply-has-no-null.md)
 - [`app.Start` revived a node that keeps nothing on disk](bug-an-embedded-forgetful-node-is-revived.md)
 - [A design with an embedded node could not undo a migration](bug-an-embedded-migration-has-no-way-back.md)
@@ -94,6 +101,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A node went on where its design fails in a condition](bug-an-unused-condition-is-not-evaluated.md)
 - [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
 - [Any client could stop an empty group](bug-any-client-can-claim-a-group.md)
+- [Any client with `-py` in its name could be taken for redis-py's asyncio client](bug-any-py-client-is-taken-for-asyncio.md)
 - [An ASKING for another connection's ASK let a write pass a redirected one](bug-asking-passes-a-redirected-write.md)
 - [`@` in a simultaneous assignment minted money](bug-at-in-simultaneous-assignment.md)
 - [`backup` exited with 2 after it had replaced the file](bug-backup-exits-2-after-replacing.md)
@@ -118,6 +126,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`down` in a copy of the folder exited with 0 while the cluster ran](bug-down-in-a-copy-stops-nothing.md)
 - [A restart reset a variable of a durable plain design](bug-durable-plain-variable-reset.md)
 - [A program ran a migration that `upgrade` had refused](bug-early-embedded-program-migrates-unchecked.md)
+- [`upgrade` overlooked edits in an initial value, a jump, an assertion and a waived operator](bug-edits-that-upgrade-overlooked.md)
 - [An embedded call that had timed out still took an output's value](bug-embedded-call-that-timed-out-takes-a-value.md)
 - [All of an embedding program's calls shared one connection](bug-embedded-calls-share-one-connection.md)
 - [A corrected migration never ran on an embedded node's data](bug-embedded-reversal-then-fixed-migration.md)
@@ -140,6 +149,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A whole checkpoint beyond the log's end was set aside, and the shorter log accepted](bug-good-checkpoint-discarded.md)
 - [A key was computed without its guard, and stopped the node](bug-guarded-field-is-read-unguarded.md)
 - [The authority's key could be kept inside the cluster's folder](bug-home-as-folder-holds-the-authoritys-key.md)
+- [Hosts named the leader of a given-up era for good](bug-hosts-point-to-a-given-up-leader.md)
 - [A huge `UNION` hung a node](bug-huge-union-hangs-a-node.md)
 - [A hung disk silenced a host at its own warning](bug-hung-disk-silences-host-at-its-warning.md)
 - [An assignment that changed nothing made `verify` fail a right run](bug-idle-assignment-fails-verify.md)
@@ -158,6 +168,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A last JSON line without a newline was dropped in silence](bug-last-json-line-dropped.md)
 - [The length of a `Tail` that had no value was -1](bug-length-of-a-missing-tail.md)
 - [A `LET` around a recursive call was computed at each use](bug-let-in-recursion-exponential.md)
+- [An upgrade from 262fd4c that dropped an added command left it on](bug-level-32-passes-for-an-old-clusters-command.md)
 - [`load` could not follow a redirect on IPv6](bug-load-cannot-follow-moved-on-ipv6.md)
 - [On one machine, `upgrade --reverse --stop` let both versions serve at once](bug-local-reverse-stop-runs-both-versions.md)
 - [The error for an overlong line named the line before, which took effect](bug-long-line-error-names-the-line-before.md)
@@ -178,11 +189,11 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [No test of real processes could see a missing flush](bug-no-real-test-saw-a-missing-flush.md)
 - [With `--no-split`, an early reply left after the ordinary one that followed it](bug-no-split-turns-replies-round.md)
 - [The new `verify` failed right recordings of plain designs](bug-old-plain-recordings-fail-verify.md)
-- [`up` called the change from release 0.2.0's store unsafe, for an error in the model](bug-older-release-refused-as-unsafe.md)
 - [A `ONCE` that had run was told `OOM` during a restore](bug-once-gets-oom-in-a-restore.md)
 - [Request ids filled the memory of an empty store for good](bug-once-ids-fill-memory-for-good.md)
 - [After a reversed upgrade, a retried ONCE denied a write that had run](bug-once-retry-denies-a-write-after-reversal.md)
 - [A retried ONCE was told that it was not run, and then took effect](bug-once-under-way-told-not-run.md)
+- [Some PlusCal options gave another verdict than the translator and TLC](bug-options-that-the-translator-drops.md)
 - [An output gave its next value to a client that had gone](bug-output-value-goes-to-gone-client.md)
 - [A checker that restarted gave up a design's own macros](bug-own-macro-gap-after-clean-restart.md)
 - [A gone client with over 1,024 requests took an output's values without end](bug-paused-gone-client-swallows-outputs.md)
@@ -191,6 +202,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Two PlusCal options were ignored](bug-pluscal-option-nof-is-ignored.md)
 - [Two clean reboots excused every broken invariant for good](bug-reboots-excuse-broken-invariant.md)
 - [Plain designs that keep their keys were refused](bug-rebuilt-over-the-same-keys-is-refused.md)
+- [One failed read at a start was written into the log, over acknowledged writes](bug-recovery-writes-a-read-error-into-the-log.md)
 - [One pipeline was redirected to two addresses, and go-redis ran its parts out of order](bug-redirects-split-a-pipeline.md)
 - [A procedure's variable that came back to it by `ref` lost its writes](bug-ref-through-two-procedures-aliases.md)
 - [`up` refused a port that the command line did not have](bug-refusal-hides-instep-port.md)
@@ -201,11 +213,13 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The release's archive lacked `ops/`](bug-release-lacks-ops.md)
 - [A machine that was lost during a full stop could not be replaced](bug-replace-cannot-confirm-in-a-full-stop.md)
 - [`replace` told the operator to copy a design that the cluster had left](bug-replace-hands-out-an-old-design.md)
+- [`replace` and the commands after it said the wrong thing](bug-replace-misreports.md)
 - [`replace` said "fenced", and a seat still counted in two places](bug-replace-splits-a-group.md)
 - [`replicated` confirmed additions that stopped all its replication](bug-replicated-stops-converging-past-64-mib.md)
 - [Requests of clients that had gone piled up without a bound](bug-requests-of-gone-clients-pile-up.md)
 - [`upgrade` refused harmless respellings, and its waiver covered harmful edits too](bug-respellings-refused.md)
 - [A restart closed a connection whose replies were still queued](bug-restart-drops-queued-replies.md)
+- [`restart` from a stale copy of the folder revived forgetful nodes](bug-restart-from-a-stale-folder-revives-nodes.md)
 - [`instep restart` revived nodes that keep nothing on disk](bug-restart-revives-forgetful-nodes.md)
 - [`instep restart` stopped an embedded node for good](bug-restart-stops-embedded-nodes.md)
 - [Of two restores at once, the winner panicked and left groups closed](bug-restore-panics-beside-another-restore.md)
@@ -223,6 +237,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`simulate` passed a design that never answered one name](bug-simulate-passes-a-dropped-word.md)
 - [`simulate` passed a run that broke a check's invariant](bug-simulate-skips-invariants-of-an-mc-module.md)
 - [Two right migrations lost data when one upgrade ran both](bug-skipped-version-migrates-otherwise.md)
+- [An upgrade that skipped versions left out a migration's rule](bug-skipped-version-skips-a-rule.md)
 - [A snapshot never ended under writes that changed nothing](bug-snapshot-never-ends.md)
 - [A snapshot took a follower past its memory budget](bug-snapshot-passes-memory-budget.md)
 - [`split` explained a second grant by a close that never happened](bug-split-cannot-see-a-close.md)
@@ -244,6 +259,8 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Tests took a metric's help for its value](bug-tests-took-a-metrics-help-for-its-value.md)
 - [With the `RealSlots` that is compiled, the store failed its own check](bug-the-deployed-store-fails-its-own-check.md)
 - [The changelog gave no working way to upgrade `register` and `replicated`](bug-the-fixed-register-and-replicated-cannot-be-upgraded-to.md)
+- [The prover took different code for the same, and the replicas ended with different balances](bug-the-prover-confuses-names.md)
+- [With many groups on a host, the store filled its own disk, and could not start again](bug-the-store-fills-its-own-disk-for-good.md)
 - [A process saw a message that the model hid from it](bug-thread-sees-message-for-other-node.md)
 - [A global with keys of three parts was shared, and read stale](bug-three-part-key-not-refused.md)
 - [A mailbox with keys of three parts dropped every message](bug-three-part-mailbox-loses-messages.md)

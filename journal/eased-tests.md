@@ -29,3 +29,4 @@ git archive 262fd4c go.mod go.sum embed.go cmd gateway internal runtime designs 
 
 `TestBalancing` needs idle cores, since leaders leave only a host that uses 70% of one. At load averages of 130 and of 60 on 32 cores none moved, and it failed.
 With that share lowered to 15% for a trial, at the higher load, 15 moved and it passed.
+It passed unchanged on a nearly idle machine, in 4.5 minutes. It was then taken out of CI, which it made three minutes longer, and would fail on a busy day. Run it before a release.
