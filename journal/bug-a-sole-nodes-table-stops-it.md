@@ -8,6 +8,8 @@ Found by an independent tester (a model) of the compiler.
 
 **Fix.** Couriers do not count. And a global that only one node can use is held whole, also by a node of several processes.
 
+**What it broke.** A second tester found that such a table then counted as private if it was only written, and a durable one was refused. It is held whole too.
+
 **Test.** `TestOneNodesTableIsHeldWhole`.
 
 **Cost.** None. The layout knows no constants, so a node of several processes counts as the only one if its first is declared with `=`.

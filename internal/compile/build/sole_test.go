@@ -8,17 +8,19 @@ import (
 
 // A global that is always indexed is still one node's own table, and not a part for each id, if no other node uses it.
 func TestOneNodesTableIsHeldWhole(t *testing.T) {
-	for name, c := range map[string]struct{ ids, settings string }{
-		"one process":       {"= 1", ""},
-		"a set of one":      {`\in 1..1`, ""},
-		"beside its client": {"= 1", "[[node]]\nprocesses = ['Server', 'Client']\n"},
+	for name, c := range map[string]struct{ ids, value, settings string }{
+		"one process":                  {"= 1", "@ + 1", ""},
+		"only written":                 {"= 1", "1", ""},
+		"only written by a set of one": {`\in 1..1`, "1", ""},
+		"a set of one":                 {`\in 1..1`, "@ + 1", ""},
+		"beside its client":            {"= 1", "@ + 1", "[[node]]\nprocesses = ['Server', 'Client']\n"},
 	} {
 		r := must(generate(Options{Project: written(t, map[string]string{"table.tla": `---- MODULE table ----
 EXTENDS Integers, Sequences
 (* --algorithm table {
     variables inbox = <<>>, store = [k \in {"a", "b"} |-> 0];
     process (Client = 2) { put: inbox := Append(inbox, "a"); }
-    process (Server ` + c.ids + `) { serve: while (TRUE) { await inbox # <<>>; store[Head(inbox)] := @ + 1; inbox := Tail(inbox); } }
+    process (Server ` + c.ids + `) { serve: while (TRUE) { await inbox # <<>>; store[Head(inbox)] := ` + c.value + `; inbox := Tail(inbox); } }
 } *)
 ====`, "instep.toml": "[mailbox.inbox]\nkind = 'sequence'\n" + c.settings})}))
 		var held []layout.Sharing

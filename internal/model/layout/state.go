@@ -62,6 +62,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 	read := false
 	written := false
 	indexed := true
+	isTable := true // every use is by a key, in a node of several processes
 	isAlone := uses[0].role.isSingle() && !slices.ContainsFunc(uses, func(u use) bool { return u.role != uses[0].role })
 	anyWrite := slices.ContainsFunc(uses, func(u use) bool { return u.write })
 	for _, u := range uses {
@@ -73,6 +74,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 		if u.idle && (anyWrite || v.PerSelf) {
 			continue
 		}
+		isTable = isTable && u.index != nil && len(u.role.Processes) > 1
 		// In a node of several processes, one may use another's id. That is checked as the node runs.
 		indexed = indexed && (u.self || u.index != nil && u.role.hasThreads() && !isAlone)
 		if v.PerSelf && !u.own && !u.self {
@@ -106,7 +108,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 		sharing = Indexed
 	case !written:
 		sharing = ReadOnly
-	case !read:
+	case !read && (!isTable || len(roles) > 1):
 		sharing = Private
 	case len(roles) > 1:
 		other := uses[slices.IndexFunc(uses, func(u use) bool { return u.role == roles[1] })]
