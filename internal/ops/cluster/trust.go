@@ -29,13 +29,11 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return err
 	}
 	var trusted []Node
-	var groups, opened []int
+	var groups []int
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
-		chosen, opens, err := chooseTrusted(group, nodes, f.statusNames())
+		chosen, err := chooseTrusted(group, nodes, f.statusNames())
 		if err != nil {
 			return err
-		} else if opens {
-			opened = append(opened, group[0].Group)
 		}
 		if len(chosen) > 0 {
 			groups = append(groups, group[0].Group)
@@ -61,7 +59,7 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 	ctx, cancel := context.WithTimeout(ctx, trustTimeout)
 	defer cancel()
 	_, err = f.await(ctx, func(s *Status) (bool, error) {
-		return !slices.ContainsFunc(opened, func(g int) bool { return !compare(s.Nodes[g*f.Replicas : (g+1)*f.Replicas]) }), nil
+		return !slices.ContainsFunc(groups, func(g int) bool { return !compare(s.Nodes[g*f.Replicas : (g+1)*f.Replicas]) }), nil
 	})
 	return err
 }
@@ -83,9 +81,9 @@ func (s *Status) requireUnsure(nodes []int) error {
 	return nil
 }
 
-// chooseTrusted gives those of a group's named nodes that are to get the order, the fullest first, and reports whether
-// a majority is then sure. It leaves out only nodes that hold nothing, which catch up like any other.
-func chooseTrusted(group []Node, named []int, names declare.Status) (chosen []Node, opens bool, err error) {
+// chooseTrusted gives those of a group's named nodes that are to get the order, the fullest first.
+// With the sure ones they must be a bare majority. It leaves out only nodes that hold nothing, which catch up like any other.
+func chooseTrusted(group []Node, named []int, names declare.Status) (chosen []Node, err error) {
 	room := len(group)/2 + 1
 	for _, n := range group {
 		if slices.Contains(named, n.ID) {
@@ -95,9 +93,9 @@ func chooseTrusted(group []Node, named []int, names declare.Status) (chosen []No
 		}
 	}
 	if len(chosen) == 0 {
-		return nil, false, nil
+		return nil, nil
 	} else if room <= 0 {
-		return nil, false, fmt.Errorf("a majority of group %d is sure already, so node %d will catch up by itself", group[0].Group, chosen[0].ID)
+		return nil, fmt.Errorf("a majority of group %d is sure already, so node %d will catch up by itself", group[0].Group, chosen[0].ID)
 	}
 	slices.SortStableFunc(chosen, func(a, b Node) int { return cmp.Or(cmp.Compare(b.progress, a.progress), cmp.Compare(b.term, a.term)) })
 	// A node that has never been in a term has never had a leader to give it anything.
@@ -105,13 +103,16 @@ func chooseTrusted(group []Node, named []int, names declare.Status) (chosen []No
 	for len(chosen) > room && isEmpty(chosen[len(chosen)-1]) {
 		chosen = chosen[:len(chosen)-1]
 	}
-	if len(chosen) <= room {
-		return chosen, len(chosen) == room, nil
+	if len(chosen) == room {
+		return chosen, nil
+	} else if len(chosen) < room {
+		// Each run begins an era, and a node that is two behind is left out of its group.
+		return nil, fmt.Errorf("nothing was changed: group %d would still lack a majority; start %d of its unsure nodes, and name them in one command", group[0].Group, room)
 	}
 	var described []string
 	for _, n := range chosen {
 		described = append(described, fmt.Sprintf("node %d has applied %d and is in term %d", n.ID, n.progress, n.term))
 	}
-	return nil, false, fmt.Errorf("nothing was changed: name at most %d of the nodes of group %d, or some could elect a leader without the others, and overwrite what those hold\n"+
+	return nil, fmt.Errorf("nothing was changed: name at most %d of the nodes of group %d, or some could elect a leader without the others, and overwrite what those hold\n"+
 		"    hint: %s", room, group[0].Group, strings.Join(described, "; "))
 }

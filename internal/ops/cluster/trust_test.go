@@ -221,11 +221,11 @@ func TestEachTrustHasALaterTerm(t *testing.T) {
 	}
 }
 
-func TestNoMoreThanABareMajorityIsMadeSure(t *testing.T) {
+func TestJustABareMajorityIsMadeSure(t *testing.T) {
 	names := declare.Status{Term: "term"}
 	// A letter is a node: sure, down, empty, or with data. Capitals are named.
 	for nodes, want := range map[string]string{
-		"EEEWW": "[3 4 0] true", "WWWdd": "[0 1 2] true", "sWWdd": "[1 2] true", "sEEWd": "[3 1] true", "Wwwdd": "[0] false",
+		"EEEWW": "[3 4 0] <nil>", "WWWdd": "[0 1 2] <nil>", "sWWdd": "[1 2] <nil>", "sEEWd": "[3 1] <nil>", "Wwwdd": "start 3 of",
 		"WWWWd": "at most 3", "ssWWd": "at most 1", "sssWd": "sure already",
 	} {
 		var group []Node
@@ -239,12 +239,12 @@ func TestNoMoreThanABareMajorityIsMadeSure(t *testing.T) {
 				named = append(named, id)
 			}
 		}
-		chosen, opens, err := chooseTrusted(group, named, names)
+		chosen, err := chooseTrusted(group, named, names)
 		var ids []int
 		for _, n := range chosen {
 			ids = append(ids, n.ID)
 		}
-		if got := fmt.Sprint(ids, opens, err); !strings.Contains(got, want) {
+		if got := fmt.Sprint(ids, err); !strings.Contains(got, want) {
 			t.Errorf("%s: got %s, want %s", nodes, got, want)
 		}
 	}
