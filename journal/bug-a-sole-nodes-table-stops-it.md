@@ -9,6 +9,7 @@ Found by an independent tester (a model) of the compiler.
 **Fix.** Couriers do not count. And a global that only one node can use is held whole, also by a node of several processes.
 
 **What it broke.** A second tester found that such a table then counted as private if it was only written, and a durable one was refused. It is held whole too.
+And a modelled crash reset the part that a process of the model had written, so a table that one of those writes stays in parts.
 
 **Test.** `TestOneNodesTableIsHeldWhole`.
 

@@ -19,9 +19,17 @@ type Holding struct {
 	Node int
 }
 
-// IsWithin reports whether another holding is of the same node, and has all of h.
-func (h Holding) IsWithin(other Holding) bool {
-	return h.Var == other.Var && h.Node == other.Node && len(other.Keys) <= len(h.Keys) && slices.Equal(h.Keys[:len(other.Keys)], other.Keys)
+// IsKeptIn reports whether, of some holdings, those that have data in common with h are of its node, and there is one.
+func (h Holding) IsKeptIn(others []Holding) (kept bool) {
+	for _, other := range others {
+		if shared := min(len(h.Keys), len(other.Keys)); h.Var == other.Var && slices.Equal(h.Keys[:shared], other.Keys[:shared]) {
+			if other.Node != h.Node {
+				return false
+			}
+			kept = true
+		}
+	}
+	return kept
 }
 
 // Holdings says which node has what of a design's stored globals. The design has been compiled to the schema s, perhaps by an earlier release.

@@ -64,6 +64,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 	indexed := true
 	isTable := true // every use is by a key, in a node of several processes
 	isAlone := uses[0].role.isSingle() && !slices.ContainsFunc(uses, func(u use) bool { return u.role != uses[0].role })
+	hasModelPart := slices.ContainsFunc(b.ModelOnly, func(p *ir.Process) bool { return assigns(p, v) })
 	anyWrite := slices.ContainsFunc(uses, func(u use) bool { return u.write })
 	for _, u := range uses {
 		if !slices.Contains(roles, u.role) {
@@ -76,7 +77,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 		}
 		isTable = isTable && u.index != nil && len(u.role.Processes) > 1
 		// In a node of several processes, one may use another's id. That is checked as the node runs.
-		indexed = indexed && (u.self || u.index != nil && u.role.hasThreads() && !isAlone)
+		indexed = indexed && (u.self || u.index != nil && len(u.role.Processes) > 1 && (hasModelPart || u.role.hasThreads() && !isAlone))
 		if v.PerSelf && !u.own && !u.self {
 			b.errs = append(b.errs, diag.Errorf(u.pos, "compiled code cannot use another process's %s", v.Short))
 			return
@@ -118,6 +119,17 @@ func (b *builder) place(v *ir.Var, uses []use) {
 	for _, r := range roles {
 		r.Globals = append(r.Globals, Global{v, sharing})
 	}
+}
+
+// assigns reports whether a step of p assigns to v.
+func assigns(p *ir.Process, v *ir.Var) (found bool) {
+	for _, step := range p.Steps {
+		ir.WalkModels(step.Body, func(s ir.Stmt) {
+			assign, ok := s.(*ir.Assign)
+			found = found || ok && assign.Var == v
+		})
+	}
+	return found
 }
 
 // hasThreads reports whether the role's nodes run several of the design's own processes.

@@ -61,7 +61,7 @@ func keepHoldings(source, target *version) error {
 		return err
 	}
 	for _, was := range before {
-		if route.Makes(was.Var) || slices.ContainsFunc(after, was.IsWithin) {
+		if route.Makes(was.Var) || was.IsKeptIn(after) {
 			continue
 		}
 		for index, n := range target.Schema.Nodes {
