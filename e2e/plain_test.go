@@ -82,3 +82,11 @@ func TestMessagesForAThreadThatIsDoneHoldUpNoOthers(t *testing.T) {
 	c.awaitShown("Worker.seen", "30")
 	c.verify()
 }
+
+func TestAProcessThatUsesNoMailboxRuns(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "testdata/loner"))
+	c.awaitShown("seen", "3")
+	c.awaitShown("worked", "1")
+	c.verify()
+}

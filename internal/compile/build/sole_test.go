@@ -49,7 +49,7 @@ EXTENDS Integers
     process (B = 2) == instance Helper(ref st[_]);
     process (Client = 3) { c: st[self] := 1; }
 } *)
-====`, "instep.toml": "[[node]]\nprocesses = ['A', 'B']\n"})}))
+====`, "instep.toml": "model_only = ['Client']\n[[node]]\nprocesses = ['A', 'B']\n"})}))
 	if held := r.compiled.Layout.Roles[0].Globals; len(held) != 1 || held[0].Sharing != layout.Indexed {
 		t.Errorf("the node holds %v", held)
 	}

@@ -61,7 +61,11 @@ func (n *network) addCouriers() (added []*ir.Process) {
 			c.box = b
 			carriers[i].carry(c)
 		}
-		p.Steps = []*ir.Step{{Label: label, Pos: host.Pos, Process: p, Body: []ir.Stmt{&ir.Either{Branches: c.branches}}}}
+		var carry ir.Stmt = &ir.Either{Branches: c.branches}
+		if len(c.branches) == 0 { // its node uses no mailbox
+			carry = &ir.Await{Cond: literal(value.Bool(false))}
+		}
+		p.Steps = []*ir.Step{{Label: label, Pos: host.Pos, Process: p, Body: []ir.Stmt{carry}}}
 		n.Design.Processes = append(n.Design.Processes, p)
 		added = append(added, p)
 		if pc := n.Design.PC; pc != nil {
