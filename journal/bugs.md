@@ -12,8 +12,11 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
 - [After a garbled flush, a host refused the log that its shadow had mended](bug-a-mended-log-is-refused.md)
 - [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
+- [A later restart erases the failure of a revival (not fixed)](bug-a-later-restart-erases-a-revivals-failure.md)
+- [A node that sits out a run makes the next one fail (not fixed)](bug-a-node-that-sits-out-a-run-fails-the-next.md)
 - [`split` passed code that it never ran](bug-split-passes-a-branch-that-it-never-ran.md)
 - [A reply of `NULL` on a typed port stopped the node](bug-a-null-reply-stops-the-node.md)
+- [The couriers' own limits keep a plain design's upgrade from being judged (not fixed)](bug-couriers-limits-block-a-plain-upgrade.md)
 - [The checked upgrade from an earlier release's store was refused](bug-older-release-refused-as-unsafe.md)
 - [A receipt from before a reversal gives a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
 - [A backup does not finish while leaders keep changing](bug-a-backup-does-not-outlive-a-leader.md)
@@ -58,6 +61,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One standard port let `split` pass a design whose clients use a channel](bug-a-ping-port-hides-a-channels-split.md)
 - [The first rolling upgrade from the last release failed a right run](bug-a-plain-upgrade-fails-a-right-run.md)
 - [A power cut erased a failure](bug-a-power-cut-turns-fail-into-pass.md)
+- [A plain process that used no mailbox crashed its node](bug-a-process-with-no-mailbox-crashes.md)
 - [A quote in a reply hid a changed fee, and the replicas ended with different balances](bug-a-quote-hides-a-changed-fee.md)
 - [A machine's restart revived a node that keeps nothing on disk](bug-a-reboot-revives-a-forgetful-node.md)
 - [A migration made by an earlier release could not be reversed if it came with a new variable](bug-a-released-migration-cannot-be-reversed.md)
@@ -267,6 +271,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The store's checks passed a design that lost what a trusted node held](bug-trust-check-passes-a-losing-design.md)
 - [A clock that went back let an earlier `trust` overrule a later one](bug-trust-is-ordered-by-a-clock.md)
 - [`trust` lost writes that named nodes held](bug-trust-loses-a-named-nodes-writes.md)
+- [Trusting nodes one at a time jammed their group](bug-trust-one-at-a-time-jams-the-group.md)
 - [A node that missed `trust` acknowledged writes that it never stored](bug-trust-returning-node-acks-what-it-lacks.md)
 - [A node that missed `trust` won an election with the history that was given up](bug-trust-returning-node-takes-the-lead.md)
 - [The tutorial's safe split let a client miss its own write](bug-tutorial-split-misses-own-write.md)

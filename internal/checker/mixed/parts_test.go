@@ -1,10 +1,12 @@
 package mixed_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"instep/internal/checker/explore"
+	"instep/internal/selftest/known"
 )
 
 func TestAMigrationReadsOnlyItsNodesParts(t *testing.T) {
@@ -23,4 +25,15 @@ func TestAMigrationReadsOnlyItsNodesParts(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnEditOfAPlainDesignNeedsNoLimitOfItsCouriers(t *testing.T) {
+	t.Parallel()
+	next := versionOf(t, "testdata/tally", "", "acct[self] := [sum |-> acct[self].sum + Head(inbox[self]), count |-> acct[self].count + 1];",
+		"acct[self].sum := @ + Head(inbox[self]) || acct[self].count := @ + 1;")
+	var wrong error
+	if r := upgrade(t, versionOf(t, "testdata/tally", ""), next, true); strings.Contains(r.Reason, "Mailboxes:") {
+		wrong = errors.New(r.Reason)
+	}
+	known.Issue(t, "couriers-limits-block-a-plain-upgrade", wrong)
 }
