@@ -3,6 +3,7 @@ package lower
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
@@ -16,7 +17,7 @@ func flagsOf(m *ir.Marks) map[string]*bool {
 	return map[string]*bool{"durable": &m.Durable, "lazy": &m.Lazy, "ghost": &m.Ghost, "status": &m.Status}
 }
 
-// marks reads a declaration's annotations. A near miss is an error; other words are left to other tools.
+// marks reads a declaration's annotations. Other words are left to vetMarks, and to other tools.
 func (l *lowerer) marks(name syntax.Name, notes syntax.Notes) ir.Marks {
 	m := ir.Marks{Doc: notes.Doc, Type: notes.Type}
 	if m.Type != "" {
@@ -26,8 +27,6 @@ func (l *lowerer) marks(name syntax.Name, notes syntax.Notes) ir.Marks {
 	for _, mark := range notes.Marks {
 		if flag := known[mark]; flag != nil {
 			*flag = true
-		} else if best := nearest(mark, maps.Keys(known)); best != "" {
-			l.errorf(name.Pos, "`%s` has the unknown mark @%s", name.Text, mark).Notef(diag.Pos{}, "did you mean @%s?", best)
 		}
 	}
 	return m
@@ -41,18 +40,57 @@ func isOurs(m syntax.Mark) bool {
 	return flagsOf(&ir.Marks{})[m.Name] != nil
 }
 
-// vetMarks refuses the marks of a file that no variable has taken.
+// meantBy gives the mark of which m is a wrong spelling, or "".
+func meantBy(m syntax.Mark) string {
+	name := strings.ToLower(m.Name)
+	known := flagsOf(&ir.Marks{})
+	if known[name] != nil || name == syntax.TypeMark && m.InAlgorithm {
+		if name == m.Name && !m.Spaced {
+			return ""
+		}
+		return name
+	}
+	if m.Leads {
+		if best := nearest(name, maps.Keys(known)); best != "" {
+			return best
+		}
+	}
+	// The loss of these two costs data, so they get a wider net, and in prose too.
+	letters := func(word string) []rune { return slices.Sorted(slices.Values([]rune(word))) }
+	for _, keep := range []string{"durable", "lazy"} {
+		isCutShort := len(name) >= 3 && strings.HasPrefix(keep, name)
+		if isCutShort || slices.Equal(letters(name), letters(keep)) || nearest(name, slices.Values([]string{keep})) != "" {
+			return keep
+		}
+	}
+	if strings.HasPrefix(name, "durab") || strings.HasPrefix(name, "persist") {
+		return "durable"
+	}
+	return ""
+}
+
+// vetMarks refuses the marks of a file that are misspelt, or that no variable has taken.
 func (l *lowerer) vetMarks(marks []syntax.Mark) {
 	for _, m := range marks {
-		isMisspelt := m.Leads && m.On <= syntax.AmongVariables && nearest(m.Name, maps.Keys(flagsOf(&ir.Marks{}))) != ""
-		switch {
-		case !isOurs(m) && !isMisspelt:
+		isByVariable := m.InAlgorithm && m.On != syntax.OnNothing && m.On != syntax.OnDefinition
+		switch meant := meantBy(m); {
+		case meant != "":
+			written := m.Name
+			if m.Spaced {
+				written = " " + written
+			}
+			m.Name = meant
+			if m.Leads && m.On != syntax.OnDefinition || isByVariable && !isSettled(m, marks) {
+				l.errorf(m.Pos, "`@%s` is not a mark, so it would be ignored", written).
+					Notef(diag.Pos{}, "did you mean @%s? If it is only prose, put it in backquotes", meant)
+			}
+		case !isOurs(m):
 		case m.Leads && m.On == syntax.OnReference:
 			l.onReferences = append(l.onReferences, m)
 		case m.Leads && m.On != syntax.OnVariable:
 			l.errorf(m.Pos, "this @%s belongs to no variable, so it would be ignored", m.Name).
 				Notef(diag.Pos{}, "put it on the variable's line or directly above it, once; or put it in backquotes if it is only mentioned")
-		case !m.Leads && m.InAlgorithm && m.On != syntax.OnNothing && m.On != syntax.OnDefinition && !isSettled(m, marks):
+		case !m.Leads && isByVariable && !isSettled(m, marks):
 			l.errorf(m.Pos, "this comment has @%s where it does not count", m.Name).
 				Notef(diag.Pos{}, "start the comment with the mark and a space, or with `@type:`; or put it in backquotes if it is only mentioned")
 		}
@@ -63,7 +101,7 @@ func (l *lowerer) vetMarks(marks []syntax.Mark) {
 func isSettled(mention syntax.Mark, marks []syntax.Mark) bool {
 	keeps := func(m syntax.Mark) bool { return m.Name == "durable" || m.Name == "lazy" }
 	return slices.ContainsFunc(marks, func(m syntax.Mark) bool {
-		return m.Leads && (m.Name == mention.Name || keeps(m) && keeps(mention)) &&
+		return m.Leads && !m.Spaced && (m.Name == mention.Name || keeps(m) && keeps(mention)) &&
 			slices.ContainsFunc(m.Of, func(name syntax.Name) bool { return slices.Contains(mention.Of, name) })
 	})
 }
@@ -76,8 +114,11 @@ func (l *lowerer) vetReference(param syntax.Name, global *ir.Var) {
 			has = *flagsOf(&global.Marks)[m.Name]
 		}
 		if !has && slices.Contains(m.Of, param) {
-			l.errorf(m.Pos, "this @%s would be ignored, since `%s` only stands for `%s`", m.Name, param.Text, global.Short).
-				Notef(global.Pos, "put it here")
+			err := l.errorf(m.Pos, "this @%s would be ignored, since `%s` only stands for `%s`", m.Name, param.Text, global.Short)
+			if len(m.Of) > 1 {
+				err.Notef(diag.Pos{}, "a mark applies to each parameter on its line; if it is not for `%s`, give that a line of its own", param.Text)
+			}
+			err.Notef(global.Pos, "if it is for this variable, put it here")
 		}
 	}
 }

@@ -16,7 +16,9 @@ type Mark struct {
 	Name string // without the @
 	Pos  diag.Pos
 	// Leads says that it is one of its declaration's Notes, or would be if it had one. Otherwise it is in a line of prose.
-	Leads       bool
+	Leads bool
+	// Spaced says that a space follows the @, so that it is no note. Leads then says that it would be one without that.
+	Spaced      bool
 	InAlgorithm bool
 	On          Bearer
 	// Of has the names of the declarations that took it.
@@ -109,11 +111,10 @@ func (p *parser) finishNotes(skip int) (marks []Mark) {
 var (
 	typeNote = regexp.MustCompile(`(?s)@type:(.*?)(;|$)`)
 	markNote = regexp.MustCompile(`^@([A-Za-z]\w*)([\s,.:;]+|$)`)
-	// anyMark leaves out one in backquotes.
-	anyMark = regexp.MustCompile("(?:^|[^`\\w])@([A-Za-z]\\w*)")
+	anyMark  = regexp.MustCompile(`@[ \t]*([A-Za-z]\w*)`)
 )
 
-// marks lists each mark in c, and each mention of one.
+// marks lists each mark in c, and each mention of one that is not in backquotes.
 func (c *comment) marks(inAlgorithm bool) (marks []Mark) {
 	pos := c.pos
 	hasType := false
@@ -123,9 +124,14 @@ func (c *comment) marks(inAlgorithm bool) (marks []Mark) {
 			leading = parseNotes(line).Marks
 		}
 		for _, m := range anyMark.FindAllStringSubmatchIndex(line, -1) {
-			mark := Mark{Name: line[m[2]:m[3]], Pos: pos, InAlgorithm: inAlgorithm, On: c.on, Of: c.of}
+			if strings.HasSuffix(line[:m[0]], "`") {
+				continue
+			}
+			mark := Mark{Name: line[m[2]:m[3]], Pos: pos, Spaced: m[2] > m[0]+1, InAlgorithm: inAlgorithm, On: c.on, Of: c.of}
 			mark.Leads = slices.Contains(leading, mark.Name)
-			if strings.HasPrefix(line[m[2]:], TypeMark+":") {
+			if mark.Spaced {
+				mark.Leads = slices.Contains(parseNotes(anyMark.ReplaceAllString(line, "@$1")).Marks, mark.Name)
+			} else if strings.HasPrefix(line[m[2]:], TypeMark+":") {
 				mark.Leads = true
 				if hasType || !c.typed { // a declaration has only one type
 					mark.On = OnNothing
