@@ -15,6 +15,8 @@ func TestSimulateJudgesWhatTheChecksClaim(t *testing.T) {
 	}
 	for broken, files := range map[string]map[string]string{
 		"AlwaysSmall": {"onlooker.cfg": "SPECIFICATION Spec PROPERTY AlwaysSmall"},
+		"NeverBig":    {"onlooker.cfg": "SPECIFICATION Spec PROPERTY NeverBig"},
+		"SmallOnward": {"onlooker.cfg": "SPECIFICATION Spec PROPERTY SmallOnward"},
 		"UsesLoose":   {"onlooker.cfg": "SPECIFICATION Spec CONSTANT Loose <- Small INVARIANT UsesLoose"},
 		"Tiny": {
 			"MC.tla":      "---- MODULE MC ----\nEXTENDS onlooker\nTiny == n <= 2\n====",
@@ -28,6 +30,23 @@ func TestSimulateJudgesWhatTheChecksClaim(t *testing.T) {
 		}
 		if s := simulate(t, 1, dir, "--seeds", "1"); !strings.Contains(s.Failure.Reason, "invariant "+broken+" is false") {
 			t.Errorf("%s: %+v", broken, s)
+		}
+	}
+}
+
+func TestSimulateNamesThePropertiesThatItCannotJudge(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "testdata/onlooker")
+	edit(t, filepath.Join(dir, "onlooker.tla"), "AlwaysSmall ==", `Grows == [][n' >= n]_n
+Partly == [](n >= 0) /\ <>(n > 0)
+Wholly == ~\E k \in 1..2 : <>(n = -k)
+Guarded == n = 0 => [](n >= 0)
+AlwaysSmall ==`)
+	must(t, os.WriteFile(filepath.Join(dir, "onlooker.cfg"), []byte("SPECIFICATION Spec PROPERTY Grows Partly Wholly Guarded\n"), 0o600))
+	out, _ := instep(t, 0, "simulate", dir, "--seeds", "2")
+	for _, want := range []string{"invariants: Partly, Wholly, at", "temporal properties left to the model: Grows, Partly, Guarded"} {
+		if !strings.Contains(string(out), want) {
+			t.Errorf("the report lacks %q:\n%s", want, out)
 		}
 	}
 }

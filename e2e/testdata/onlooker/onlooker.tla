@@ -10,6 +10,8 @@ Typed == DOMAIN pc # {} /\ pc \in [{1, 9} -> {"count", "look", "Done"}]
 Ended == pc[1] = "Done" => n = 9
 Small == n <= 5
 AlwaysSmall == <>(n = 9) /\ \A k \in {5, 20} : [](n <= k)
+NeverBig == ~<>(~Small)
+SmallOnward == Init => []Small
 Loose == TRUE
 UsesLoose == n >= 0 /\ Loose
 =============================================================================

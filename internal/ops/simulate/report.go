@@ -52,6 +52,8 @@ type Report struct {
 	Invariants  []string `json:"invariants,omitempty"`
 	Cuts        int64    `json:"cuts"`
 	Unevaluated []string `json:"invariants_not_evaluated,omitempty"`
+	// Temporal names the properties that say more than an invariant does. That much of them is not judged.
+	Temporal []string `json:"properties_not_evaluated,omitempty"`
 	// Story is all that happened, if only one seed ran.
 	Story []string `json:"story,omitempty"`
 	// Rerun is the command that repeats the failing seed.
@@ -182,6 +184,9 @@ func (r *Report) String() string {
 	}
 	if r.Unevaluated != nil {
 		say("invariants left to the model: %s", strings.Join(r.Unevaluated, ", "))
+	}
+	if r.Temporal != nil {
+		say("temporal properties left to the model: %s", strings.Join(r.Temporal, ", "))
 	}
 	return strings.Join(lines, "\n")
 }

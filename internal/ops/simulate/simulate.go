@@ -111,7 +111,7 @@ func (b *batch) prepare(ctx context.Context) error {
 		b.Faults = claims.Faults
 	}
 	b.report = &Report{Result: Pass, Design: b.Built.Schema.Design, Faults: map[sim.Fault]int{},
-		Reach: b.NewReach(), Invariants: slices.Clone(b.Project.Invariants)}
+		Reach: b.NewReach(), Invariants: slices.Clone(b.Project.Invariants), Temporal: claims.Temporal}
 	if err := b.chooseInvariants(); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ type Claims struct {
 	Faults []sim.Fault
 	// Invariants has those of the checks, and their properties that say something of every state. They are sorted by name.
 	Invariants []*Invariant
+	// Temporal names the properties that say more than that, and so more than a run's states can show.
+	Temporal []string
 }
 
 // Invariant is a name in a configuration, and what gives it its meaning there.
@@ -78,6 +80,9 @@ func (s *Subject) Claims() (Claims, error) {
 		formulas := slices.Clone(model.Model.Invariants)
 		for _, p := range model.Model.Properties {
 			formulas = append(formulas, ir.Named{Name: p.Name, Expr: verify.Invariant(program, p.Expr)})
+			if !verify.IsInvariant(program, p.Expr) && !slices.Contains(claims.Temporal, p.Name) {
+				claims.Temporal = append(claims.Temporal, p.Name)
+			}
 		}
 		for _, f := range formulas {
 			if f.Expr != nil {

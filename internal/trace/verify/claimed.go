@@ -1,7 +1,7 @@
 package verify
 
 import (
-	"slices"
+	"cmp"
 
 	"instep/internal/front/ir"
 	"instep/internal/model/eval"
@@ -24,32 +24,69 @@ func OpenClaimed(path string, replicas int, scope Scope, lib ...string) (*Design
 	return d, err
 }
 
-// Invariant gives what a temporal formula says of every state by its conjuncts of the form []P, or nil if it has none.
+// Invariant gives what a temporal formula says of every state, or nil if it finds nothing of the kind.
 func Invariant(p *eval.Program, e *ir.Expr) *ir.Expr {
-	if p.Level(eval.Term{Expr: e}) != eval.Temporal {
-		return nil
-	}
+	return (&reduction{Program: p}).invariant(e, true)
+}
+
+// IsInvariant reports whether a formula says no more than its Invariant.
+func IsInvariant(p *eval.Program, e *ir.Expr) bool {
+	r := reduction{Program: p}
+	return r.invariant(e, true) != nil && !r.isPartial
+}
+
+// reduction takes the invariant out of a temporal formula.
+type reduction struct {
+	*eval.Program
+	isPartial bool // something has been left out
+}
+
+func (r *reduction) level(e *ir.Expr) eval.Level { return r.Level(eval.Term{Expr: e}) }
+
+// invariant gives what follows for every state from e or, unless holds, from its negation.
+func (r *reduction) invariant(e *ir.Expr, holds bool) *ir.Expr {
+	made := func(op ir.Op, args ...*ir.Expr) *ir.Expr { return &ir.Expr{Op: op, Pos: e.Pos, Args: args} }
 	part := new(*e)
-	switch e.Op {
-	case ir.OpAlways:
-		if p.Level(eval.Term{Expr: e.Args[0]}) <= eval.StateLevel {
+	switch {
+	case r.level(e) != eval.Temporal:
+	case e.Op == ir.OpNot:
+		return r.invariant(e.Args[0], !holds)
+	case e.Op == ir.OpAlways && holds, e.Op == ir.OpEventually && !holds:
+		if r.level(e.Args[0]) > eval.StateLevel {
+			return r.invariant(e.Args[0], holds)
+		} else if holds {
 			return e.Args[0]
 		}
-	case ir.OpCall:
-		if e.Def.Body != nil && !e.Def.Recursive {
-			part.Def = new(*e.Def)
-			if part.Def.Body = Invariant(p, e.Def.Body); part.Def.Body != nil {
-				return part
-			}
+		return made(ir.OpNot, e.Args[0])
+	case e.Op == ir.OpCall && e.Def.Body != nil && !e.Def.Recursive:
+		part.Def = new(*e.Def)
+		if part.Def.Body = r.invariant(e.Def.Body, holds); part.Def.Body != nil {
+			return part
 		}
-	case ir.OpAnd, ir.OpForall, ir.OpLet:
+	case e.Op == ir.OpImplies && holds && isInit(e.Args[0]):
+		return r.invariant(e.Args[1], holds)
+	case e.Op == ir.OpLet, holds && (e.Op == ir.OpAnd || e.Op == ir.OpForall), !holds && (e.Op == ir.OpOr || e.Op == ir.OpExists):
+		part.Op = cmp.Or(duals[e.Op], e.Op)
 		part.Args = nil
 		for _, arg := range e.Args {
-			part.Args = append(part.Args, Invariant(p, arg))
+			if inner := r.invariant(arg, holds); inner != nil {
+				part.Args = append(part.Args, inner)
+			}
 		}
-		if part.Args = slices.DeleteFunc(part.Args, func(e *ir.Expr) bool { return e == nil }); len(part.Args) > 0 {
+		if len(part.Args) > 0 {
 			return part
 		}
 	}
+	r.isPartial = true
 	return nil
+}
+
+var duals = map[ir.Op]ir.Op{ir.OpOr: ir.OpAnd, ir.OpExists: ir.OpForall}
+
+// isInit reports whether e is the algorithm's Init, with which every run begins.
+func isInit(e *ir.Expr) bool {
+	for e.Op == ir.OpCall && len(e.Args) == 0 && e.Def.Body != nil && !e.Def.Recursive {
+		e = e.Def.Body
+	}
+	return e.Op == ir.OpInit
 }
