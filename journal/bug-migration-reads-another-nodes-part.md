@@ -11,4 +11,4 @@ A rule on the text, that every use is `old.held[s]`, would refuse a plain renami
 
 **Test.** `TestAMigrationReadsOnlyItsNodesParts`.
 
-**Cost.** Such a rule is computed twice in the model. It is judged within the model's bounds, and not at all with `--unchecked`.
+**Cost.** Such a rule is computed twice in the model. It is judged within the model's bounds. [With `--unchecked`](bug-an-unchecked-migration-reads-another-nodes-part.md), its text is judged.

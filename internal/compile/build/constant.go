@@ -4,6 +4,7 @@ import (
 	"instep/internal/front/lower"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
+	"instep/internal/model/migrate"
 )
 
 // Evaluate gives the value of constant TLA+ text in a design as it is deployed. The design may be an earlier release's.
@@ -18,6 +19,15 @@ func Evaluate(o Options, text string) (value.Value, error) {
 	}
 	v, err := eval.New(loaded.Design).Machine().Const(e)
 	return value.Keep(v), err
+}
+
+// Migrations gives those of a design as it is deployed. The design may be an earlier release's.
+func Migrations(o Options) (*migrate.History, error) {
+	loaded, err := o.openBuilt()
+	if err != nil {
+		return nil, err
+	}
+	return migrate.Load(loaded, o.Project.Settings)
 }
 
 // openBuilt loads a design that has been compiled, perhaps by a release that refused less.

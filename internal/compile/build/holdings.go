@@ -7,14 +7,13 @@ import (
 	"instep/internal/front/ir"
 	"instep/internal/model/eval"
 	"instep/internal/model/layout"
+	"instep/internal/model/migrate"
 	"instep/runtime/schema"
 )
 
 // Holding is a part of a stored global that only one node has. The other nodes keep its initial value there.
 type Holding struct {
-	Var string
-	// Keys lead to the part, as TLA+ text. There are none for the whole variable.
-	Keys []string
+	migrate.Part
 	// Node is an index into the schema's nodes.
 	Node int
 }
@@ -22,7 +21,7 @@ type Holding struct {
 // IsKeptIn reports whether, of some holdings, those that have data in common with h are of its node, and there is one.
 func (h Holding) IsKeptIn(others []Holding) (kept bool) {
 	for _, other := range others {
-		if shared := min(len(h.Keys), len(other.Keys)); h.Var == other.Var && slices.Equal(h.Keys[:shared], other.Keys[:shared]) {
+		if h.Overlaps(other.Part) {
 			if other.Node != h.Node {
 				return false
 			}
@@ -53,7 +52,7 @@ func Holdings(o Options, s *schema.Schema) (all []Holding, err error) {
 					return nil, err
 				}
 				for _, keys := range parts {
-					all = append(all, Holding{g.Var.Short, keys, index})
+					all = append(all, Holding{migrate.Part{Var: g.Var.Short, Keys: keys}, index})
 				}
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"instep/internal/model/layout"
+
+	"instep/internal/model/migrate"
 )
 
 // A global that is always indexed is still one node's own table, and not a part for each id, if no other node uses it.
@@ -56,7 +58,7 @@ EXTENDS Integers
 }
 
 func TestAPartIsKeptIfOnlyItsNodeHasAnyOfIt(t *testing.T) {
-	part := func(node int, keys ...string) Holding { return Holding{"acct", keys, node} }
+	part := func(node int, keys ...string) Holding { return Holding{migrate.Part{Var: "acct", Keys: keys}, node} }
 	for name, c := range map[string]struct {
 		after []Holding
 		kept  bool

@@ -80,7 +80,11 @@ func (f *Folder) approveRestart(ctx context.Context, o Options, built *build.Res
 		}
 		if err := f.requirePlaces(source, target); err != nil {
 			return nil, err
-		} else if o.Build.Unchecked {
+		}
+		if o.Build.Unchecked {
+			if err := o.requireOwnParts(source, target); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		if err := requireStorage(source.Schema, target.Schema); err != nil {

@@ -76,7 +76,11 @@ func keepHoldings(source, target *version) error {
 }
 
 func (v *version) holdings() ([]build.Holding, error) {
-	return build.Holdings(build.Options{Project: v.Project, Lib: v.Lib, Constants: v.Constants}, v.Schema)
+	return build.Holdings(v.buildOptions(), v.Schema)
+}
+
+func (v *version) buildOptions() build.Options {
+	return build.Options{Project: v.Project, Lib: v.Lib, Constants: v.Constants}
 }
 
 // keepPorts requires that a port of both lists has one position in both. An empty name stands for none.

@@ -31,6 +31,8 @@ type Options struct {
 	Timeout time.Duration
 	// Search says how hard to check a change of design.
 	Search mixed.Options
+
+	isApproved bool // the change of design has been judged already
 }
 
 func (o Options) progress(format string, args ...any) {

@@ -135,9 +135,11 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 	}
 	if !o.Build.Unchecked && converts {
 		result.Checks, err = f.approve(ctx, source, target, o)
-		if err != nil {
-			return nil, err
-		}
+	} else if converts {
+		err = o.requireOwnParts(source, target)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if o.CheckOnly {
 		result.Message = "No violation was found in the change from the old design to the new. Nothing was changed."
@@ -213,6 +215,7 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 		return nil, err
 	}
 	o.Build.Unchecked = true // it has just passed
+	o.isApproved = true
 	if _, err := Up(ctx, o); err != nil {
 		o.Build.Project = nil
 		if _, late := errors.AsType[*NotReady](err); !late {
