@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -44,8 +45,38 @@ func TestARestartOfAllForgetfulNodesBeginsANewRun(t *testing.T) {
 	instep(t, 0, "up", "--revive", "--dir", c.Dir)
 	outlastCut()
 	instep(t, 0, "down", "--dir", c.Dir)
-	out, _ := instep(t, 1, "verify", "--dir", c.Dir, "--invariant", "NothingInvented")
-	if !bytes.Contains(out, []byte("NothingInvented is false")) {
-		t.Errorf("%s", out)
+	requireFailure := func() {
+		t.Helper()
+		out, _ := instep(t, 1, "verify", "--dir", c.Dir, "--invariant", "NothingInvented")
+		if !bytes.Contains(out, []byte("NothingInvented is false")) {
+			t.Errorf("%s", out)
+		}
 	}
+	requireFailure()
+
+	// Nor does it become one when the other node restarts too.
+	c.start(1)
+	outlastCut()
+	c.start(0)
+	outlastCut()
+	instep(t, 0, "down", "--dir", c.Dir)
+	requireFailure()
+}
+
+func TestANodeThatSitsOutARunDoesNotJoinTwoOthers(t *testing.T) {
+	t.Parallel()
+	source := design(t, "testdata/afresh")
+	edit(t, filepath.Join(source, "afresh.tla"), "    variables network", `    archetype Idler() { idle: await FALSE; }
+    variables network`)
+	edit(t, filepath.Join(source, "afresh.tla"), "} *)", "    process (I = 3) == instance Idler();\n} *)")
+	c := up(t, source, "--unchecked")
+	for _, nodes := range [][]int{{0, 1}, {0, 1, 2}} {
+		c.sendThree()
+		instep(t, 0, "down", "--dir", c.Dir)
+		for _, node := range nodes {
+			c.start(node)
+			outlastCut()
+		}
+	}
+	c.verify("--invariant", "NothingInvented")
 }

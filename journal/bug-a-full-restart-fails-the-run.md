@@ -8,14 +8,10 @@ first message, since it still held an unread one of the first run.
 **Cause.** The check knew restarts of nodes, and no restart of the design.
 
 **Fix.** `verify/lives.go`. A boot does not record whether it is a revival, so the rest of the recording must tell.
-- An invariant that holds once the nodes that have not restarted are put in their initial states is in doubt. The doubt is a gap, unless those nodes had recorded their stop before.
-  It ends when all have restarted. It fails the run if an old life and a new one exchange a message, or if an old life has later events and the recording ends, or another restart comes, before its own.
+- An invariant is judged in [each run that a cut may be in](bug-a-later-restart-erases-a-revivals-failure.md), with the nodes that have not booted there in their initial states.
 - A mailbox's macro starts afresh at a read for which neither the reader's life nor the sender's has used the mailbox. Each send says which lives its sender has heard of,
   and that decides which unread messages are of the earlier run. The marks have new optional fields for this.
 
 Taking every restart for a full one would have passed a revival that breaks an invariant. Asking for recorded stops would have failed a power cut of all.
 
 **Test.** `TestARestartOfAllForgetfulNodesBeginsANewRun`: a clean stop, a kill of all, and a revival that must still fail.
-
-**What is left.** Reviving each node in turn, with no message between old and new lives, is taken for a restart of all: the recordings are alike.
-A running checker shows a revival's breach as a gap until one of the facts above comes. If a checker restarts during a doubt, its gap stays until `verify --replay`.

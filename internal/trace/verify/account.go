@@ -88,7 +88,7 @@ func (g *group) writeOff(d debt) {
 // hasGap reports whether the group has a gap that no lost tail will come of, and that this check will not close.
 func (g *group) hasGap() bool {
 	return slices.ContainsFunc(g.nodes, func(n *node) bool {
-		return slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return !gap.isHarmless() && !gap.mayClose() })
+		return slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return !gap.isHarmless() && !gap.mayClose() && !g.isOfDoubt(gap) })
 	})
 }
 

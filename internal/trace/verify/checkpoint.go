@@ -288,6 +288,7 @@ func (n *node) load(position int64) bool {
 		n.halt(c.Failure)
 	}
 	n.beginBoot(c.Nonce, value.None)
+	n.noteLifetime(false)
 	for res, sent := range c.Sent[:min(len(c.Sent), len(n.model.schema.Resources))] {
 		for i, next := range sent[:min(len(sent), 2*len(n.model.members))] {
 			box := &n.boot.outboxes[n.model.stream(res, i/2, wire.Lane(i%2))]

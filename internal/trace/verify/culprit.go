@@ -21,7 +21,6 @@ func (n *node) station() station { return station{n.events, n.state.Chain} }
 // broken is a stretch of a group's run in which an invariant may have become false.
 type broken struct {
 	from  []station // the last good cut
-	lives lives     // the run of the design there
 	nodes []*node   // at its end
 	// spared lists the invariants that were no longer being evaluated.
 	spared []string
@@ -30,7 +29,7 @@ type broken struct {
 }
 
 func (g *group) sinceLastGood(nodes []*node) *broken {
-	b := &broken{from: make([]station, len(nodes)), lives: slices.Clone(g.goodLives), nodes: nodes}
+	b := &broken{from: make([]station, len(nodes)), nodes: nodes}
 	copy(b.from, g.lastGood)
 	for _, text := range newCut(nodes).due() {
 		if g.cuts < g.retryAt[text] || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.hasGap(excuse(text)) }) {
@@ -45,9 +44,6 @@ func (g *group) lookBeforeFailure() {
 	// Without a node's state, or with one that has lost events, a false invariant may be no violation.
 	isUnsure := func(n *node) bool { return !n.started || n.hasForgotten || n.atCut() != n }
 	if g.broken == nil && !slices.ContainsFunc(g.nodes, isUnsure) {
-		if g.lastGood == nil && !g.revives && g.model.isForgetful() {
-			g.goodLives = make(lives, len(g.nodes))
-		}
 		g.broken = g.sinceLastGood(g.nodes)
 	}
 }
@@ -84,7 +80,6 @@ func (r *run) openLane(ctx context.Context, present *node, from station) *lane {
 	l := &lane{node: present, last: present.events, stop: func() {}}
 	if present.station() == from {
 		l.node = new(*present)
-		l.restarts = 0
 		return l
 	}
 	p, err := listPart(&r.recording, present.host.id, present.host.part.Copy)
@@ -105,7 +100,6 @@ func (r *run) openLane(ctx context.Context, present *node, from station) *lane {
 		l.stop()
 		return nil
 	}
-	l.restarts = 0
 	return l
 }
 
@@ -140,7 +134,6 @@ func (r *run) narrow(ctx context.Context, b *broken) (_ *Failure, isExact bool) 
 		lanes = append(lanes, l)
 		nodes = append(nodes, l.node)
 	}
-	current := slices.Clone(b.lives)
 	for count, good := 1, 0; ; count++ {
 		l := firstInTurn(lanes)
 		if l == nil {
@@ -152,19 +145,15 @@ func (r *run) narrow(ctx context.Context, b *broken) (_ *Failure, isExact bool) 
 		if l.events == before || l.failure != nil {
 			return nil, false
 		}
-		if current != nil && (len(current.stragglers(nodes)) == 0 || current.haveMet(nodes)) {
-			current = livesOf(nodes)
-		}
 		if count <= good+good/exactEvents && slices.ContainsFunc(lanes, (*lane).hasMore) {
 			continue
 		}
-		if f := b.testAfter(nodes, current, l.node); f != nil {
+		if f := b.testAfter(nodes, l.node); f != nil {
 			f.Clock = at.clock
 			f.Order = at.order
 			return f, count == good+1
 		}
 		good = count
-		b.lives = current.from(nodes)
 		for i, n := range nodes {
 			b.from[i] = n.station()
 		}
@@ -182,18 +171,18 @@ func firstInTurn(lanes []*lane) (first *lane) {
 }
 
 // testAfter gives the failure of a node's last event, if an invariant is false after it.
-func (b *broken) testAfter(nodes []*node, current lives, moved *node) *Failure {
+func (b *broken) testAfter(nodes []*node, moved *node) *Failure {
 	for _, n := range nodes {
 		n.state.PutDeferred()
 	}
-	c := newCut(nodes)
-	defer c.close()
-	for _, text := range c.due() {
+	v := b.nodes[0].group.viewsOf(nodes)
+	defer v.close()
+	for _, text := range v.due() {
 		if slices.Contains(b.spared, text) {
 			continue
 		}
-		if found := c.test(text); found != nil && c.isViolation(found) && !current.holdsInNextRun(nodes, text) {
-			return c.failure(found, moved)
+		if violations, _ := v.test(text); len(violations) == len(v.cuts) {
+			return v.failure(violations, moved)
 		}
 	}
 	return nil

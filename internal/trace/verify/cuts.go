@@ -190,6 +190,9 @@ func (g *group) checkInvariants() {
 		g.lookBeforeFailure()
 		return
 	}
+	if !g.resolveDoubts() {
+		return
+	}
 	g.owe()
 	for _, n := range g.nodes {
 		if n.moved && (g.mover == nil || n.item.clock > g.mover.item.clock) {
@@ -202,20 +205,19 @@ func (g *group) checkInvariants() {
 		g.leaveOut(laggard)
 		return
 	}
-	if g.mover == nil || !g.followLives(nodes) {
+	if g.mover == nil {
 		return
 	}
-	c := newCut(nodes)
-	defer c.close()
+	v := g.viewsOf(nodes)
+	defer v.close()
 	g.cuts++
-	for _, text := range c.due() {
-		if g.cuts >= g.retryAt[text] && !g.admits(c, text) {
+	for _, text := range v.due() {
+		if g.cuts >= g.retryAt[text] && !g.admits(v, nodes, text) {
 			return
 		}
 	}
 	g.mover = nil
 	g.settle()
-	g.goodLives = g.lives.from(nodes)
 	g.lastGood = g.lastGood[:0]
 	for _, n := range nodes {
 		g.lastGood = append(g.lastGood, n.station())
@@ -224,28 +226,32 @@ func (g *group) checkInvariants() {
 }
 
 // admits reports whether an invariant holds at a cut, or has made a gap.
-func (g *group) admits(c *cut, text string) bool {
-	b := c.test(text)
-	if b == nil {
+func (g *group) admits(v *views, nodes []*node, text string) bool {
+	violations, unjudged := v.test(text)
+	if unjudged != nil {
+		g.passOverLimit(unjudged)
+	}
+	if len(violations) == 0 {
 		return true
 	}
-	if !c.isViolation(b) {
-		g.passOverLimit(b)
+	isSure := len(violations) == len(v.cuts)
+	if isSure && g.excusesBreach(text) {
 		return true
 	}
-	if g.doubts(c, b) || g.excusesBreach(text) {
-		return true
-	}
-	if at := slices.IndexFunc(c.nodes, func(n *node) bool { return !n.started }); at >= 0 {
-		g.suspect(c.nodes[at])
+	if at := slices.IndexFunc(nodes, func(n *node) bool { return !n.started }); at >= 0 {
+		g.suspect(nodes[at])
 		return false
 	}
+	if !isSure {
+		g.noteDoubt(text, v, nodes, violations)
+		return true
+	}
 	// The search for the event cannot follow a node from one disk to another, so this stands if one has changed.
-	if at := slices.IndexFunc(c.nodes, func(n *node) bool { return n.hasForgotten && n == g.nodes[n.index] }); at >= 0 {
+	if at := slices.IndexFunc(nodes, func(n *node) bool { return n.hasForgotten && n == g.nodes[n.index] }); at >= 0 {
 		g.mover = g.nodes[at]
 	}
-	g.mover.failure = c.failure(b, g.mover)
-	g.broken = g.sinceLastGood(c.nodes)
+	g.mover.failure = v.failure(violations, g.mover)
+	g.broken = g.sinceLastGood(nodes)
 	g.broken.provisional = g.mover.failure
 	return false
 }

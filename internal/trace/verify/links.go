@@ -97,7 +97,6 @@ func (m *model) sharedStream(resource, peer int, lane wire.Lane) int {
 // beginBoot begins a life of the node. One that is only repeated is kept apart, so that layer 2 does not see it.
 func (n *node) beginBoot(nonce uint64, state value.Value) {
 	n.nonce = nonce
-	n.bootedAt = n.item.clock
 	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, model: n.model, state: state, outboxes: make([]outbox, len(n.inboxes))}
 	if !n.repeating {
 		n.boots = append(n.boots, n.boot)
@@ -229,11 +228,8 @@ type group struct {
 	lastGood []station        // the nodes at that cut
 	broken   *broken          // where to look for the event that broke an invariant, after a failure
 
-	// lives is the run of the design that the last cut was in. It is nil unless the nodes keep nothing on disk.
-	lives     lives
-	goodLives lives // the same for lastGood, but counted from there; nil after a revival
-	doubt     *doubt
-	revives   bool // as in Options
+	doubts  []*doubt
+	revives bool // as in Options
 
 	debt, overdue debt // the present one, and one that the round's cut was too late for
 	isWrittenOff  bool // the present one is a gap, so the marks may go past it
@@ -258,6 +254,7 @@ func newGroups(m *model, recording *Recording, opts *Options) []*group {
 
 // check judges what the group's nodes have read in a round.
 func (g *group) check() {
+	g.noteMeetings()
 	g.checkSightings()
 	g.checkLinks()
 	g.checkMacros(g.judgedUpTo())

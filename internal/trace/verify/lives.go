@@ -1,174 +1,203 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/model/fault"
 )
 
 // If no node keeps anything on disk, a restart of them all begins a new run of the design, from its initial state.
-// A cut at which only some have restarted then joins two runs, and is no state of either. It is one if those nodes
-// were revived among the others. The recording tells the two apart: in a restart of all, each node begins one new
-// life, and no message passes between an old life and a new one.
+// A boot does not record whether it begins one, or revives a node among the others. It begins one if no life goes on
+// across it. This file keeps the facts that show that, and doubts.go judges a cut in each run that they leave possible.
 
 // isForgetful reports whether each node comes back from a restart in its initial state.
 func (m *model) isForgetful() bool {
 	return !slices.ContainsFunc(m.members, func(n member) bool { return fault.HasDisk(m.layout, n.role) })
 }
 
-// lives has, for each node of a group, how many restarts came before its life in one run of the design.
-type lives []int64
+// hasRuns reports whether a restart may begin a new run of a version of the design.
+func (g *group) hasRuns(m *model) bool { return !g.revives && m.isForgetful() }
 
-func livesOf(nodes []*node) (l lives) {
-	for _, n := range nodes {
-		l = append(l, n.restarts)
-	}
-	return l
+// lifetime is what the recording has shown of one life of a node that keeps nothing on disk. The marks hold it too.
+type lifetime struct {
+	Nonce uint64 `json:"nonce"`
+	// From is the clock of its boot, or 0 if that was not replayed. To is that of its last event so far.
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+	// Elder is the earliest From of itself and of the lives that it has heard from, or been heard by.
+	Elder uint64 `json:"elder"`
+	// IsDated says that From is a reading of its machine's time, and was not carried on from the end of its log.
+	IsDated bool `json:"dated,omitempty"`
+	HasQuit bool `json:"quit,omitempty"`
 }
 
-// firstLives gives the run of a check's first cut, which may be in the middle of a restart.
-func firstLives(nodes []*node) lives {
-	l := livesOf(nodes)
-	for i, n := range nodes {
-		if slices.ContainsFunc(nodes, func(other *node) bool { return other.restarts < n.restarts && other.item.clock < n.bootedAt }) {
-			l[i]--
+// leastDowntime is, in microseconds, more than a host that goes on from its log's clock takes to record its boot.
+const leastDowntime = 10_000
+
+// lifetimeOf gives the node's life with a nonce, or nil.
+func (n *node) lifetimeOf(nonce uint64) *lifetime {
+	for _, l := range slices.Backward(n.lifetimes) {
+		if l.Nonce == nonce {
+			return l
 		}
 	}
-	return l
+	return nil
 }
 
-func (l lives) isReborn(n *node) bool { return n.restarts > l[n.index] }
-
-// from gives the same run for a replay that counts restarts from a cut.
-func (l lives) from(nodes []*node) (counted lives) {
-	for i := range l {
-		counted = append(counted, l[i]-nodes[i].restarts)
+// lifetimeAt gives the last life of the node that had begun by a clock, or nil.
+func (n *node) lifetimeAt(clock uint64) *lifetime {
+	for _, l := range slices.Backward(n.lifetimes) {
+		if l.From <= clock {
+			return l
+		}
 	}
-	return counted
+	return nil
 }
 
-// stragglers lists the nodes that have not restarted since this run.
-func (l lives) stragglers(nodes []*node) []*node {
-	return slices.DeleteFunc(slices.Clone(nodes), l.isReborn)
+// noteLifetime follows the node into a life, at its boot or else at a checkpoint.
+func (n *node) noteLifetime(isBoot bool) {
+	if n.group == nil || !n.group.hasRuns(n.model) {
+		return
+	}
+	l := n.lifetimeOf(n.nonce)
+	if l == nil {
+		l = &lifetime{Nonce: n.nonce}
+		n.lifetimes = append(n.lifetimes, l)
+	}
+	if isBoot && l.From == 0 {
+		l.From = n.item.clock
+		l.Elder = l.From
+		l.IsDated = l.From > n.logEnd+leastDowntime
+	}
+	slices.SortStableFunc(n.lifetimes, func(a, b *lifetime) int { return cmp.Compare(a.From, b.From) })
+	n.lifetime = l
 }
 
-// haveMet reports whether a life of this run has read a message of a later one, or the other way round.
-func (l lives) haveMet(nodes []*node) bool {
-	for _, n := range nodes {
+// prolong notes that the node's life has had the events of the current item.
+func (n *node) prolong() {
+	if l := n.lifetime; l != nil && n.item.size > 0 {
+		l.To = max(l.To, n.item.clock)
+		l.HasQuit = l.HasQuit || n.hasQuit
+	}
+}
+
+// meet notes that two lives were of one run. Either may be unknown.
+func meet(a, b *lifetime) {
+	if a != nil && b != nil {
+		a.Elder = min(a.Elder, b.From)
+		b.Elder = min(b.Elder, a.From)
+	}
+}
+
+// noteMeetings goes through the reads that have yet to be judged.
+func (g *group) noteMeetings() {
+	for _, n := range g.nodes {
+		if n.lifetimes == nil {
+			continue
+		}
 		for i := range n.inboxes {
-			sender := nodes[i/2%len(nodes)]
-			nonce := n.inboxes[i].expected.nonce
-			if nonce != 0 && l.isReborn(n) != (l.isReborn(sender) && sender.nonce == nonce) {
-				return true
+			for _, read := range n.inboxes[i].reads {
+				meet(n.lifetimeAt(read.at.clock), g.senderOf(i).lifetimeOf(read.nonce))
+			}
+		}
+		for _, s := range n.sightings {
+			meet(n.lifetimeAt(s.at.clock), g.nodes[s.peer].lifetimeAt(s.at.clock))
+		}
+	}
+}
+
+// answer is what the recording says to a question.
+type answer uint8
+
+const (
+	unasked answer = iota
+	no
+	perhaps
+	yes
+)
+
+// birth is a boot, which may have begun a run.
+type birth struct {
+	*lifetime
+	node      *node
+	beginsRun answer
+}
+
+// runsUntil gives the clocks at which the run may have begun that the group was in at a clock, the latest first.
+func (g *group) runsUntil(clock uint64) (starts []uint64) {
+	var all []birth
+	for _, n := range g.nodes {
+		for _, l := range n.lifetimes {
+			if 0 < l.From && l.From <= clock {
+				all = append(all, birth{lifetime: l, node: n})
 			}
 		}
 	}
-	return false
-}
-
-// areOutlived reports whether a straggler has an event that comes after another node's restart.
-func (l lives) areOutlived(nodes []*node) bool {
-	return slices.ContainsFunc(l.stragglers(nodes), func(old *node) bool {
-		return slices.ContainsFunc(nodes, func(n *node) bool { return l.isReborn(n) && n.bootedAt < old.item.clock })
-	})
-}
-
-// holdsInNextRun reports whether a cut may join this run and the next, and an invariant holds in the next.
-// The stragglers have yet to start there.
-func (l lives) holdsInNextRun(nodes []*node, text string) bool {
-	if l == nil {
-		return false
-	}
-	stragglers := l.stragglers(nodes)
-	if len(stragglers) == 0 || len(stragglers) == len(nodes) {
-		return false
-	}
-	next := slices.Clone(nodes)
-	for _, n := range stragglers {
-		initial, err := n.model.initial(n.member, nil)
-		if err != nil {
-			return false
+	slices.SortFunc(all, func(a, b birth) int { return cmp.Compare(b.From, a.From) })
+	for i, b := range all {
+		begins := g.beginsRun(all[i:])
+		if begins != no {
+			starts = append(starts, b.From)
 		}
-		unstarted := *n
-		unstarted.state = initial
-		next[n.index] = &unstarted
+		if begins == yes {
+			return starts
+		}
 	}
-	c := newCut(next)
-	defer c.close()
-	return c.test(text) == nil
+	return append(starts, 0)
 }
 
-// doubt is a breach at a cut that may join two runs. It is a gap until the recording shows whether it does.
-type doubt struct {
-	broken     *broken
-	mover      *node
-	failure    *Failure
-	gap        *Gap
-	isOutlived bool // a straggler has gone on since
+// beginsRun says whether all earlier lives had ended by a birth. That is followed by those before it, the latest first.
+func (g *group) beginsRun(past []birth) answer {
+	b := &past[0]
+	if b.beginsRun == unasked {
+		b.beginsRun = yes
+		for _, n := range g.nodes {
+			b.beginsRun = min(b.beginsRun, g.hadEnded(n, past))
+		}
+	}
+	return b.beginsRun
 }
 
-// doubts reports whether a breach is none yet, since the nodes may all be restarting.
-func (g *group) doubts(c *cut, b *breach) bool {
-	if !g.lives.holdsInNextRun(c.nodes, b.text) {
-		return false
+// hadEnded is beginsRun for the lives of one node.
+func (g *group) hadEnded(n *node, past []birth) answer {
+	b := past[0]
+	if slices.ContainsFunc(n.lifetimes, func(l *lifetime) bool { return l.Elder < b.From && b.From <= l.From }) {
+		return no
 	}
-	isOutlived := g.lives.areOutlived(c.nodes)
-	mayRun := slices.ContainsFunc(g.lives.stragglers(c.nodes), func(n *node) bool { return !n.hasQuit })
-	if g.doubt == nil && (isOutlived || mayRun) {
-		gap := g.mover.gap(invariantName(b.text) + " is false, unless the nodes that have not restarted yet had all stopped")
-		gap.Unjudged = true
-		g.doubt = &doubt{g.sinceLastGood(c.nodes), g.mover, c.failure(b, g.mover), gap, isOutlived}
-		g.doubt.broken.lives = nil // it is searched only after a revival
+	old := n.lifetimeAt(b.From - 1)
+	switch {
+	case old == nil || n == b.node:
+		return yes
+	case old.To > b.From:
+		hasOneClock := b.IsDated && n.host.Machine == b.node.host.Machine
+		if hasOneClock || g.joinsLate(past) == yes {
+			return no
+		}
+		return perhaps
+	case old.HasQuit:
+		return yes
+	case old == n.lifetimes[len(n.lifetimes)-1] || g.joinsLate(past) != no:
+		return perhaps // it may only have been idle
 	}
-	return true
+	return yes
 }
 
-// followLives notes the run that a cut belongs to. It reports false if that turns a doubt into a failure.
-func (g *group) followLives(nodes []*node) bool {
-	if g.revives || slices.ContainsFunc(nodes, func(n *node) bool { return !n.model.isForgetful() }) {
-		g.lives = nil
-		return true
+// joinsLate says whether a birth is its node's first in the run before it. Any node may start late, among others that
+// run. But it takes an operator's consent to bring one back into a run that it has been in.
+func (g *group) joinsLate(past []birth) answer {
+	b := past[0]
+	former := b.node.lifetimeAt(b.From - 1)
+	if former == nil {
+		return yes
 	}
-	if g.lives == nil {
-		g.lives = firstLives(nodes)
-		g.goodLives = make(lives, len(nodes))
+	late := no
+	for i := 1; i < len(past) && past[i].From > former.From && late != yes; i++ {
+		if past[i].From < b.From {
+			late = max(late, g.beginsRun(past[i:]))
+		}
 	}
-	isRevival := g.lives.haveMet(nodes)
-	if d := g.doubt; d != nil {
-		d.isOutlived = d.isOutlived || g.lives.areOutlived(nodes)
-		isRevival = isRevival || d.isOutlived && slices.ContainsFunc(nodes, func(n *node) bool { return n.restarts > g.lives[n.index]+1 })
-	}
-	if !isRevival && len(g.lives.stragglers(nodes)) > 0 {
-		return true
-	}
-	g.lives = livesOf(nodes)
-	if isRevival {
-		g.goodLives = nil
-	}
-	return g.resolve(isRevival)
-}
-
-// resolve ends the doubt, if there is one, and reports false if that fails the run.
-func (g *group) resolve(isRevival bool) bool {
-	d := g.doubt
-	if d == nil {
-		return true
-	}
-	g.doubt = nil
-	d.mover.gaps = slices.DeleteFunc(d.mover.gaps, func(gap *Gap) bool { return gap == d.gap })
-	if isRevival {
-		d.mover.failure = d.failure
-		d.broken.provisional = d.failure
-		g.broken = d.broken
-	}
-	return !isRevival
-}
-
-// concludeDoubt fails a recording that ends with a straggler which has gone on beside a new life.
-func (g *group) concludeDoubt() {
-	if g.broken == nil && g.doubt != nil && g.doubt.isOutlived {
-		g.resolve(true)
-	}
+	return late
 }
 
 // noteLife updates what a node's present life has heard of the others' lives, for one of its accesses.

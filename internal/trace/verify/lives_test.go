@@ -1,52 +1,130 @@
 package verify
 
 import (
-	"errors"
+	"encoding/json"
+	"slices"
+	"strings"
 	"testing"
-
-	"instep/internal/selftest/known"
 )
 
-// restarted gives nodes that keep nothing, and have restarted so many times.
-func restarted(counts ...int64) (nodes []*node) {
-	for index, count := range counts {
-		n := &node{}
-		n.model, n.index, n.restarts = &model{}, index, count
-		nodes = append(nodes, n)
+// story makes a group of three nodes that keep nothing, from words that each take a second. A+ is a boot of node A, A. a step,
+// A- its stop, and AB a read by B of a message from A. A node that boots with no stop before it had been killed.
+func story(words string, machines ...string) *group {
+	g := &group{model: &model{}}
+	for index := range 3 {
+		n := &node{model: g.model, group: g, index: index, host: &host{}}
+		if machines != nil {
+			n.host.Machine = machines[index]
+		}
+		g.nodes = append(g.nodes, n)
 	}
-	return nodes
+	tell(g, words)
+	return g
 }
 
-// Node 0 was revived, broke an invariant beside node 1, and stopped. Then node 1 is the first to start again.
-func TestALaterRestartLeavesARevivalsFailure(t *testing.T) {
-	nodes := restarted(1, 1)
-	nodes[0].hasQuit = true
-	gap := &Gap{}
-	nodes[0].gaps = []*Gap{gap}
-	g := &group{}
-	g.lives, g.doubt = lives{0, 0}, &doubt{broken: &broken{}, mover: nodes[0], failure: &Failure{}, gap: gap, isOutlived: true}
-	var wrong error
-	if g.followLives(nodes) && len(nodes[0].gaps) == 0 {
-		wrong = errors.New("the breach is neither a failure nor a gap")
+func tell(g *group, words string) {
+	for word := range strings.FieldsSeq(words) {
+		var clock uint64
+		for _, n := range g.nodes {
+			clock = max(clock, n.item.clock+1e6)
+		}
+		n := g.nodes[word[0]-'A']
+		switch word[1] {
+		case '+':
+			n.life, n.logEnd, n.item.clock, n.nonce = life{}, n.item.clock, clock, clock
+			n.noteLifetime(true)
+		case '-':
+			n.hasQuit = true
+		case '.':
+		default:
+			meet(n.lifetime, g.nodes[word[1]-'A'].lifetime)
+			n = g.nodes[word[1]-'A']
+		}
+		n.item.clock, n.item.size = clock, 1
+		n.prolong()
 	}
-	known.Issue(t, "a-later-restart-erases-a-revivals-failure", wrong)
 }
 
-// Node 2 was not started in the second run, which has ended. Node 0 is the first of the third.
-func TestANodeThatSitsOutARunDoesNotJoinTwoOthers(t *testing.T) {
-	second := restarted(1, 1, 0)
-	for _, n := range second {
-		n.hasQuit = true
+// runs names the nodes that have booted in each run that the group's present cut may be in, the latest first.
+func runs(g *group) string {
+	born := g.birthsOf(g.nodes)
+	var names []string
+	for _, first := range g.firsts(born) {
+		name := ""
+		for i, clock := range born {
+			if clock >= max(first, 1) {
+				name += string(rune('A' + i))
+			}
+		}
+		names = append(names, name)
 	}
-	g := &group{}
-	g.lives = lives{0, 0, 0}
-	g.followLives(second)
-	third := restarted(2, 1, 0)
-	third[1].hasQuit, third[2].hasQuit = true, true
-	g.followLives(third)
-	var wrong error
-	if g.lives.isReborn(third[1]) {
-		wrong = errors.New("node 1's state of the second run counts as of the third")
+	return strings.Join(names, " or ")
+}
+
+func TestARunEndsWhenNoLifeGoesOn(t *testing.T) {
+	const first = "A+ B+ C+ AB BC "
+	for _, c := range []struct{ name, words, onOne, onThree string }{
+		{"a stop of all", first + "A- B- C- A+", "A", "A"},
+		{"a kill of all", first + "A+", "A or ABC", "A or ABC"},
+		{"a kill of all, and all start", first + "A+ B+ C+ A. B.", "ABC", "ABC"},
+		{"a revival that talks", first + "A+ AB", "ABC", "ABC"},
+		{"a revival that is outlived", first + "A+ B.", "ABC", "A or ABC"},
+		{"a revival of each in turn", first + "A+ B. C. B+ A. C.", "ABC", "AB or ABC"},
+		{"a node sits out a run", first + "A- B- C- A+ B+ AB", "AB", "AB"},
+		{"and the next begins", first + "A- B- C- A+ B+ AB A- B- A+", "A", "A"},
+		{"and it begins the next", first + "A- B- C- A+ B+ AB A- B- C+ A+ C.", "AC", "AC"},
+		{"a node sits out the first run", "A+ B+ AB A- B- C+ A+ C.", "AC", "AC"},
+		{"a late node among idle ones", first + "A- B- C- A+ B+ AB C+", "C or ABC", "C or ABC"},
+	} {
+		if got := runs(story(c.words)); got != c.onOne {
+			t.Errorf("%s: the run has %s, not %s", c.name, got, c.onOne)
+		}
+		if got := runs(story(c.words, "a", "b", "c")); !strings.HasSuffix(got, c.onThree) {
+			t.Errorf("%s, on three machines: the run has %s, not %s", c.name, got, c.onThree)
+		}
 	}
-	known.Issue(t, "a-node-that-sits-out-a-run-fails-the-next", wrong)
+}
+
+// The invariant is false only if A's second life is of the first run.
+func TestWhatFollowsADoubtCannotEraseIt(t *testing.T) {
+	for _, c := range []struct {
+		then     string
+		machines []string
+		want     Verdict
+	}{
+		{"B+ C+", nil, Pass},
+		{"B+", nil, Gaps},
+		{"BA", []string{"a", "b", "c"}, Fail},
+		{"B- C- A- B+ C+ A+", nil, Fail},
+		{"B- C- A- B+ C+ A+", []string{"a", "b", "c"}, Gaps},
+	} {
+		g := story("A+ B+ C+ AB BC A+", c.machines...)
+		a := g.nodes[0]
+		born := g.birthsOf(g.nodes)
+		g.doubts = []*doubt{{born: born, failures: map[uint64]*Failure{slices.Min(born): {}}, broken: &broken{}, mover: a, gap: a.gap("")}}
+		tell(g, c.then)
+		g.resolveDoubts()
+		result := Result{FirstBad: a.failure, Gaps: a.allGaps()}
+		if result.decide(); result.Result != c.want {
+			t.Errorf("after %s on %q: %s, not %s", c.then, c.machines, result.Result, c.want)
+		}
+	}
+}
+
+func TestTheMarksKeepWhereARunBegan(t *testing.T) {
+	before := story("A+ B+ C+ AB BC A- B- C- A+ B+ AB")
+	after := story("")
+	for i, n := range after.nodes {
+		text, _ := json.Marshal(map[string]any{"lives": before.nodes[i].lifetimes})
+		n.host.prior = &mark{Nodes: make([]nodeMark, 1)}
+		if err := json.Unmarshal(text, &n.host.prior.Nodes[0]); err != nil {
+			t.Fatal(err)
+		}
+		n.recall()
+		n.nonce = before.nodes[i].nonce
+		n.noteLifetime(false)
+	}
+	if got := runs(after); got != "AB" {
+		t.Errorf("the run has %s", got)
+	}
 }

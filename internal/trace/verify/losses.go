@@ -244,6 +244,7 @@ func (n *node) hostBoot(s *record.Segment) {
 	p := n.host.part
 	b := s.Boot
 	n.boot = nil
+	n.logEnd = s.Clock
 	n.unwitnessed = !b.Vouched && b.End != ""
 	isBlank := s.Start.Position == 0 && (p.blank || p.before.last.Log != 0 && !n.isVouched())
 	reason := wentBack

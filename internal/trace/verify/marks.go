@@ -43,6 +43,8 @@ type nodeMark struct {
 	// Owed and Sightings are the reads that wait for more of another host's log.
 	Owed      []owedReads `json:"owed,omitempty"`
 	Sightings []byte      `json:"sightings,omitempty"`
+	// Lives is only in the mark of a node whose restart may begin a new run of the design.
+	Lives []lifetime `json:"lives,omitempty"`
 	// Macros is only in the mark of a group's first node.
 	Macros *keptMacros `json:"macros,omitempty"`
 
@@ -170,6 +172,9 @@ func (h *host) mark(room *transitRoom) *mark {
 			Events: n.last, Earlier: n.checkedBefore() + n.replayed - n.last,
 			Gaps: n.allGaps(), Transits: n.transits(room), Owed: n.owedReads(), Sightings: n.owedSightings(),
 		}
+		for _, l := range n.lifetimes {
+			m.Nodes[n.slot].Lives = append(m.Nodes[n.slot].Lives, *l)
+		}
 		if n.index == 0 {
 			m.Nodes[n.slot].Macros = n.group.keptMacros()
 		}
@@ -185,6 +190,9 @@ func (n *node) recall() {
 	m := &n.host.prior.Nodes[n.slot]
 	n.last = m.Events
 	n.recallMessages(m)
+	for _, l := range m.Lives {
+		n.lifetimes = append(n.lifetimes, &l)
+	}
 	for _, g := range m.Gaps {
 		g.isRecalled = true
 		n.gaps = append(n.gaps, &g)

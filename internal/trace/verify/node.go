@@ -35,8 +35,9 @@ type node struct {
 	tracer     *tracer
 	events     int64 // the number of the last one, counted over the whole log
 
-	nonce    uint64 // of its last boot
-	bootedAt uint64 // the clock of that
+	nonce     uint64      // of its last boot
+	logEnd    uint64      // the clock at which its log had ended when its host last started
+	lifetimes []*lifetime // in order; nil unless a restart may begin a new run
 
 	origin
 	life
@@ -61,7 +62,8 @@ type node struct {
 
 // life is what the replay knows of a node's present boot, beside its variables.
 type life struct {
-	boot        *boot // nil if no event may come but a boot
+	boot        *boot     // nil if no event may come but a boot
+	lifetime    *lifetime // nil unless the node has lifetimes
 	begun, done uint64
 	held        []output
 	heldInStep  []output // the held ones of the running step
@@ -178,6 +180,7 @@ func (n *node) replayItem(s *seat, events string) bool {
 			return false
 		}
 	}
+	n.prolong()
 	if n.repeating {
 		n.tally = before
 	} else if n.isVouched() {
@@ -328,6 +331,7 @@ func (n *node) restart(e record.Event) {
 	n.ports.whole = true
 	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))
 	n.boot.isFirst = n.events == 1
+	n.noteLifetime(true)
 }
 
 // forgetBoot drops what the replay knows of the node's last life, beside its variables.

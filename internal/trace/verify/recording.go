@@ -29,6 +29,8 @@ type Recording struct {
 // Host says where one process's recording can be read.
 type Host struct {
 	Nodes []record.NodeID // by slot
+	// Machine names the host's machine. Only hosts of one machine have the same time of day.
+	Machine string
 	// Dir is the host's data folder, with its log's tail. It is nil for a keeper's own checker, which
 	// reads only copies, and so can rely on what their keeper says will come.
 	Dir fs.FS
@@ -112,6 +114,7 @@ func describe(c *deploy.Cluster) Recording {
 	r.Sources = versions.Folder{Cluster: c}.Sources
 	r.Hosts = make([]Host, len(c.Hosts))
 	for id := range r.Hosts {
+		r.Hosts[id].Machine = c.Hosts[id].Machine
 		for _, n := range c.NodesOn(id) {
 			r.Hosts[id].Nodes = append(r.Hosts[id].Nodes, record.NodeID{Group: n.Group, Index: n.Index})
 		}

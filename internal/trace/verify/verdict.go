@@ -26,7 +26,6 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 		g.checkMacros(g.judgedUpTo())
 		if !failed {
 			g.checkInvariants()
-			g.concludeDoubt()
 			g.writeOff(g.overdue)
 			g.writeOff(g.debt)
 		}
