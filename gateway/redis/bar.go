@@ -11,7 +11,7 @@ import (
 // therefore bars its lane, and no lapse of time lifts the bar: the protocol does not mark the end of a pipeline.
 //
 // At a node's address the client comes back on a new connection. A connection to a host's address goes on serving
-// other groups, and may outlive the return of the lead. Its client is then sent back:
+// other groups, and may outlive the return of the lead, as may any of node-redis 4. Its client is then sent back:
 //
 //   - A library gets ASK. If it sends ASKING and that very command, it has read the redirects, and gets a new lane.
 //   - Any other connection is closed, and so is one whose commands keep coming on the barred lane. Some clients resend
@@ -163,7 +163,7 @@ func (l *lane) lift() *lane {
 // wayBack is ASK for the address that the client is at.
 func (c *conn) wayBack() way { return way{"ASK", c.self().addr} }
 
-// sendBack gives the way of a request at a host's address whose node leads again, unless that should wait.
+// sendBack gives the way of a request on one of a connection's lanes whose node leads again, unless that should wait.
 func (l *lane) sendBack(e *entry) (to way, isDue bool) {
 	c := l.conn
 	r := c.router

@@ -38,7 +38,7 @@ type conn struct {
 	// g is the node whose bounds the connection waits for: at a host's address, that of its latest command.
 	g      *Gateway
 	own    lane    // at a node's address. It is a part of the connection, which spares each request some cache misses.
-	lanes  []*lane // at a host's address, by Gateway.ordinal and with gaps
+	lanes  []*lane // by Gateway.ordinal and with gaps
 	stream netio.Conn
 	seat   *quota.Seat
 	id     int64
@@ -60,10 +60,12 @@ type conn struct {
 	pins      map[int]pin   // by group
 	holdFor   time.Duration // the reply to the gateway's own command that is being run waits this long
 	asks      int           // ASKs that no ASKING has followed
+	openedAt  time.Duration
 	active    time.Duration
 	heard     time.Duration // when bytes last came
 
 	atHost                bool // its door is the host's
+	hasLanes              bool // it uses lanes, and not own: a bar can be lifted, and does not end it
 	atStandIn             bool // it came by its door's stand-in
 	known, resp3, inMulti bool
 	mayRestore            bool // it has also logged in as deploy.RestoreUser
@@ -198,6 +200,11 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 			c.sayLate(e.b, c.holdFor)
 		}
 		c.holdFor = 0
+	case c.isLulled():
+		// It is read on, within a bound, so that its end is seen before its commands would run.
+		c.stream.Pause(c.partial > MaxRequest)
+		c.isAsking = asking
+		return false
 	default:
 		refusal := r.request.fill(r.codec, cmd, args)
 		switch {
@@ -282,7 +289,7 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	r := c.router
 	g := l.g
 	place := c.enqueue()
-	if c.atHost {
+	if c.hasLanes {
 		l.note(place)
 	}
 	seq := l.first + int64(l.owed)
@@ -352,7 +359,7 @@ func (c *conn) charge() {
 
 // Backlog implements quota.Client.
 func (c *conn) Backlog() quota.Backlog {
-	waits := c.isPaused || c.place.turn > 0 || c.owed > 0 || netio.IsBehind(c.stream)
+	waits := c.isPaused || c.place.turn > 0 || c.owed > 0 || c.isLulled() || netio.IsBehind(c.stream)
 	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && waits}
 }
 
@@ -406,11 +413,11 @@ func (c *conn) tick() bool {
 	}
 	c.release()
 	idle := c.router.net.Now() - c.active
-	isIdle := c.barred && !c.atHost && idle > barredIdle && c.partial == 0 && c.stream.Queued() == 0
+	isIdle := c.barred && !c.hasLanes && idle > barredIdle && c.partial == 0 && c.stream.Queued() == 0
 	if c.owed == 0 && (c.ending || isIdle) || !c.known && idle > patience {
 		c.close()
 	}
-	c.isWatched = c.owed > 0 || c.barred && !c.atHost || c.ending || !c.known
+	c.isWatched = c.owed > 0 || c.barred && !c.hasLanes || c.ending || !c.known
 	return c.gone || !c.isWatched
 }
 
@@ -467,6 +474,7 @@ func (c *conn) leave() {
 		}
 	}
 	delete(c.door.conns, c.id)
+	delete(c.router.lull.conns, c.id)
 	c.router.stats.Connections--
 	c.router.stats.Departed += c.given
 	c.router.stats.Owed -= c.owed

@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,19 +13,18 @@ import (
 
 // The clients of these tests do what their libraries do.
 
-// At its fifth MOVED it closes all its connections, and resends what has no reply.
-func TestAnOldAsyncioClientRepeatsNoWriteWhenALeadMoves(t *testing.T) {
-	const greeting = pyName + "client setinfo LIB-VER 6.4.0\n"
+// Before version 5 it gives no name. At its fifth MOVED it closes all its connections, and resends what has no reply.
+func TestANamelessAsyncioClientRepeatsNoWriteWhenALeadMoves(t *testing.T) {
 	h := newHostRig()
-	h.send(greeting + "incrby a 1\n")
+	h.send("incrby a 1\n")
 	underWay, _ := h.nodes[1].Requests()
 	h.lead(0, false)
 	other := h.another()
-	other.send(greeting + strings.Repeat("incrby b 2\n", 5))
+	other.send(strings.Repeat("incrby b 2\n", 5))
 	h.pass(0, 0)
 	var wrong error
 	if strings.Count(string(other.out), "-MOVED") == 5 {
-		h.reconnect(greeting + "incrby a 1\n")
+		h.reconnect("incrby a 1\n")
 		if resent, _ := h.nodes[1].Requests(); len(underWay)+len(resent) > 1 {
 			wrong = fmt.Errorf("one increment reached its leader %d times", len(underWay)+len(resent))
 		}
@@ -32,23 +32,35 @@ func TestAnOldAsyncioClientRepeatsNoWriteWhenALeadMoves(t *testing.T) {
 	known.Issue(t, "restart-doubles-async-redis-py-writes", wrong)
 }
 
-// It drops the requests at an address that leaves its map.
-func TestNodeRedis4KeepsTheAddressOfALeaderThatStays(t *testing.T) {
+// Once any connection is closed, it closes the others, and resends what has no reply.
+func TestAnOldAsyncioClientRepeatsNoSlowWriteWhenALeadMoves(t *testing.T) {
 	h := newHostRig()
-	h.send("client setinfo LIB-NAME node-redis\nclient setinfo LIB-VER 1.6.0\n")
-	names := func(port string) bool {
-		h.out = nil
-		h.send("cluster slots\n")
-		h.pass(mapHold)
-		return strings.Contains(string(h.out), ":16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:"+port+"\r\n")
+	slow, other := h.oldAsyncio(1), h.oldAsyncio(0)
+	slow.send("incrby a 1\n")
+	h.moveLead(0, 1)
+	h.pass(lullEnd)
+	var wrong error
+	if other.closed && len(slow.out) == 0 {
+		wrong = errors.New("a connection was closed while another's write was under way")
+	}
+	known.Issue(t, "restart-doubles-async-redis-py-writes", wrong)
+}
+
+// It drops the calls at an address that leaves its map, and sends new ones there until the map arrives.
+func TestNodeRedisKeepsTheAddressOfACallThatHasNoReply(t *testing.T) {
+	h := newHostRig()
+	calls, maps := h.another(), h.another()
+	for _, client := range []*rig{calls, maps} {
+		client.send("client setinfo LIB-NAME node-redis\n")
+		client.out = nil
 	}
 	h.lead(0, false)
-	h.lead(1, false)
-	before := names("7004")
-	h.lead(0, true)
+	maps.send("cluster slots\n")
+	h.pass(mapHold, 0)
+	calls.send("incrby b 1\n")
 	var wrong error
-	if before && !names("7004") {
-		wrong = fmt.Errorf("group 1 lost the address %s when the lead of group 0 moved", otherOfA)
+	if len(calls.out) == 0 && len(maps.out) > 0 && !namesMaster(maps.out, "7000") {
+		wrong = fmt.Errorf("the map drops %s, where a call has no reply", nodeOfB)
 	}
 	known.Issue(t, "restart-fails-node-redis-writes", wrong)
 }

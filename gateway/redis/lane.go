@@ -44,7 +44,7 @@ func (g *Gateway) lane(id int64) *lane {
 
 // laneTo gives the connection's lane to a node, and opens it if need be.
 func (c *conn) laneTo(g *Gateway) *lane {
-	if !c.atHost {
+	if !c.hasLanes {
 		return &c.own
 	}
 	if g.ordinal >= len(c.lanes) {

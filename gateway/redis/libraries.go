@@ -26,6 +26,8 @@ type library struct {
 	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
 	// breaks. So it gets ASK, and where no leader is, its ASKING ends the connection. That command always comes alone.
 	isAsyncPy bool
+	// isOldAsyncPy says that it is an earlier version of that, which closes all its connections when one breaks, too. See lull.go.
+	isOldAsyncPy bool
 }
 
 // setInfo takes what a cluster library says of itself. They all follow a map in which one address has many ranges.
@@ -41,12 +43,19 @@ func (c *conn) setInfo(attribute []byte, value string) {
 		c.libVersion = value
 		// Both of redis-py's clients give one name, but the other waits for each reply.
 		if c.isOneOf("redis-py") && c.owed > 0 && c.entry(c.first).state == held {
-			c.isAsyncPy = c.isAtLeast(7, 2) // older ones close all their connections when one breaks, too
+			c.isAsyncPy = c.isAtLeast(7, 2)
+			c.isOldAsyncPy = !c.isAsyncPy
+			if c.isOldAsyncPy {
+				c.router.lull.conns[c.id] = c
+			}
 			c.entry(c.first).state = answered
 			c.release()
 		}
 	}
 	c.byHost = !c.needsNodes()
+	if c.asksApart() && c.own.first == 1 && c.own.owed == 0 {
+		c.hasLanes = true // once it has asked a node for a map, it never connects to that address again
+	}
 }
 
 func (l *library) isOneOf(names ...string) bool {
@@ -78,7 +87,7 @@ func (l *library) hasFewTries() bool { return l.isOneOf("go-redis") }
 // ioredis adds the address in a MOVED to its masters, and would count those groups twice. node-redis would drop writes
 // that are under way at the old addresses. The asyncio client needs a node's address for its ASK.
 func (l *library) needsNodes() bool {
-	return l.isOneOf("ioredis", "iovalkey") || l.isNodeRedis() && !l.asksApart() || l.isAsyncPy
+	return l.isOneOf("ioredis", "iovalkey") || l.isNodeRedis() || l.isAsyncPy || l.isOldAsyncPy
 }
 
 // forgetsOldMasters reports whether a new map harms the client's requests that are under way at an address which is

@@ -1,15 +1,17 @@
 package redis
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 )
 
 const (
-	pyName    = "client setinfo LIB-NAME redis-py\n"
-	pyVersion = "client setinfo LIB-VER 7.4.0\n"
-	nodeOfA   = "127.0.0.1:7003"
+	pyName       = "client setinfo LIB-NAME redis-py\n"
+	pyVersion    = "client setinfo LIB-VER 7.4.0\n"
+	oldPyVersion = "client setinfo LIB-VER 6.4.0\n"
+	nodeOfA      = "127.0.0.1:7003"
 )
 
 func TestTheAsyncioClientIsSentOnByAClose(t *testing.T) {
@@ -83,7 +85,9 @@ func TestSomeLibrariesAreNeverGivenAHostsAddress(t *testing.T) {
 		"client setinfo LIB-VER 6.2.0\nclient setinfo LIB-NAME ioredis\n",
 		"client setinfo LIB-NAME ioredis(framework_v1)\n",
 		"client setinfo LIB-VER 6.4.0\nclient setinfo LIB-NAME node-redis\n",
+		"client setinfo LIB-NAME node-redis\nclient setinfo LIB-VER 1.6.0\n",
 		pyName + pyVersion,
+		pyName + oldPyVersion,
 	} {
 		h := newHostRig()
 		h.lead(0, false)
@@ -96,7 +100,7 @@ func TestSomeLibrariesAreNeverGivenAHostsAddress(t *testing.T) {
 		}
 		client := h.another()
 		client.send(greeting + "incrby b 1\n")
-		if h.pass(0, 0); !strings.Contains(string(client.out), " 3300 127.0.0.1:700") {
+		if h.pass(hintLag, 0); !strings.Contains(string(client.out), " 3300 127.0.0.1:700") {
 			t.Errorf("after %q, the redirect is %q", greeting, client.out)
 		}
 	}
@@ -118,5 +122,47 @@ func TestSomeLibrariesGetAMapOnlyOnceItIsOld(t *testing.T) {
 		if !strings.Contains(got, ":8191\r\n*3\r\n$9\r\n127.0.0.1\r\n:7000\r\n") || !strings.HasSuffix(got, "\r\n:1\r\n") {
 			t.Errorf("after %q, the client got %q", greeting, got)
 		}
+	}
+}
+
+const nodeRedis4 = "client setinfo LIB-NAME node-redis\nclient setinfo LIB-VER 1.6.0\n"
+
+// namesMaster reports whether a reply to CLUSTER SLOTS has a master at a port.
+func namesMaster(slots []byte, port string) bool {
+	return regexp.MustCompile(`:\d+\r\n:\d+\r\n\*3\r\n\$9\r\n127.0.0.1\r\n:` + port + "\r\n").Match(slots)
+}
+
+// It drops the requests at an address that leaves its map.
+func TestNodeRedis4KeepsTheAddressOfALeaderThatStays(t *testing.T) {
+	h := newHostRig()
+	h.send(nodeRedis4)
+	h.lead(1, false)
+	for _, isHere := range []bool{false, true} {
+		h.lead(0, isHere)
+		h.out = nil
+		h.send("cluster slots\n")
+		if h.pass(mapHold); !namesMaster(h.out, "7004") {
+			t.Errorf("group 1 lacks the address %s in %q", otherOfA, h.out)
+		}
+	}
+}
+
+// It would not connect again.
+func TestNodeRedis4KeepsItsConnectionToANodeThatLeadsAgain(t *testing.T) {
+	h := newHostRig()
+	client := h.another()
+	client.send(nodeRedis4)
+	h.lead(0, false)
+	client.send("incrby b 1\n")
+	h.pass(2*barredIdle, 0)
+	h.lead(0, true)
+	client.send("incrby b 1\nincrby b 2\n")
+	h.pass(0, 0)
+	askedBack := "-ASK 3300 " + nodeOfB + "\r\n"
+	client.expect(t, "+OK\r\n+OK\r\n"+movedFromB+otherOfB+"\r\n"+askedBack+askedBack)
+	client.send("asking\nasking\nincrby b 1\nincrby b 2\n")
+	h.pass(2*barredIdle, 0)
+	if client.expect(t, "+OK\r\n+OK\r\n:1\r\n:2\r\n"); client.closed {
+		t.Error("its connection was closed")
 	}
 }

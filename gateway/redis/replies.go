@@ -198,7 +198,7 @@ func (c *conn) release() {
 		c.retire(e.lane, tally{count: 1, bytes: int(e.size)})
 	}
 	c.charge()
-	if c.barred && c.owed == 0 && (c.ending || !c.atHost && c.g.serves() && !c.mayGoOn()) {
+	if c.barred && c.owed == 0 && (c.ending || !c.hasLanes && c.g.serves() && !c.mayGoOn()) {
 		// Its client is sent back to this node, and must come on a new connection.
 		c.close()
 	}
@@ -254,7 +254,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		e.leaveNode(refused)
 	}
 	overtaken, known := l.overtaken()
-	if !known || !c.door.shut && g.holds(e.arrived) {
+	if !known || !c.door.shut && (g.holds(e.arrived) || c.awaitsLull(e)) {
 		return false
 	}
 	if g.leads() && !g.serves() {
@@ -285,17 +285,17 @@ func (c *conn) writeRedirect(e *entry, view leadView) (written bool) {
 	pin, isPinned := c.pins[group]
 	isOutdated := isPinned && pin.view != view
 	// Before the next pipeline, the pin must end, or the connection.
-	if (isOutdated || !c.atHost && view.isHere) && c.awaitsEnd(e, group) {
+	if (isOutdated || !c.hasLanes && view.isHere) && c.awaitsEnd(e, group) {
 		return false
 	}
 	var to way
 	switch _, isPinned = c.pins[group]; {
 	case isPinned && isOutdated:
-	case !c.atHost && view.master == l.g.node.ID:
+	case !c.hasLanes && view.master == l.g.node.ID:
 		to = c.returnToNode(e)
 	case e.form.groups != "" && !c.reloadsOnClose():
 		to = way{"MOVED", r.front(view.master, false).addr}
-	case !c.atHost || !view.isHere:
+	case !c.hasLanes || !view.isHere:
 		to = c.wayTo(view.master)
 	default:
 		if to, written = l.sendBack(e); !written {
@@ -303,7 +303,7 @@ func (c *conn) writeRedirect(e *entry, view leadView) (written bool) {
 		}
 	}
 	out := r.encoder(e.resp3)
-	if c.redirect(out, e.form, int(e.slot), to, view) == c.wayBack() && c.atHost {
+	if c.redirect(out, e.form, int(e.slot), to, view) == c.wayBack() && c.hasLanes {
 		l.noteAsk(e)
 	}
 	c.active = r.net.Now()

@@ -41,6 +41,7 @@ type Router struct {
 	relays   map[int]*relay // by node
 	lastConn int64
 	askBook
+	lull    lull
 	members []*member // by node, and then by host
 	stats   port.Stats
 	window  int // the work that each node may have
@@ -72,7 +73,7 @@ type chunk struct {
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
 	return &Router{window: window, Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
-		relays:   map[int]*relay{},
+		relays: map[int]*relay{}, lull: lull{conns: map[int64]*conn{}},
 		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes)+len(c.Hosts))}
 }
 
