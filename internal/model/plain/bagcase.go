@@ -80,7 +80,7 @@ func (c *bagCase) classOf(m closure) *class {
 	if m.mentions(c.v) && !slices.ContainsFunc(c.inputs, is) {
 		c.inputs = append(c.inputs, m)
 	}
-	if m.isDrawn() && !slices.ContainsFunc(c.drawn, is) {
+	if c.isDrawn(m, c.path) && !slices.ContainsFunc(c.drawn, is) {
 		c.drawn = append(c.drawn, m)
 	}
 	i := c.choose(len(c.classes) + 1)

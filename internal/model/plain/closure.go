@@ -20,8 +20,9 @@ type env struct {
 	outer *env
 	// meaning is what a bound name stands for. It is unset for a LET's definition, whose scope is this env.
 	meaning closure
-	// drawn says that the name is a message which the step has chosen from its mailbox.
+	// drawn says that the name is a message which the step has chosen from the box of its mailbox at the path box.
 	drawn bool
+	box   []closure
 	// among is the set from which a `with` has chosen the name.
 	among closure
 	// last is the step's last assignment before this place.
@@ -170,12 +171,6 @@ func (c closure) reaches(match func(*ir.Expr) bool) bool {
 
 func (c closure) mentions(v *ir.Var) bool {
 	return c.reaches(func(e *ir.Expr) bool { return e.Var == v })
-}
-
-// isDrawn reports whether c is a message that the step has chosen from its mailbox.
-func (c closure) isDrawn() bool {
-	c = c.follow()
-	return c.Op == ir.OpBound && c.env.find(c.Bound) != nil && c.env.find(c.Bound).drawn
 }
 
 // term is c as an expression by itself, as far as no quantifier is in the way. known has more meanings of names.

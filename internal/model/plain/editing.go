@@ -169,7 +169,7 @@ func (a *analysis) editBox(c closure, path []closure, operand *ir.Expr) bool {
 		a.put(c, path)
 		a.edit(c.arg(1), path, operand)
 		return true
-	case a.kind == set && c.Op == ir.OpMinus && areDrawn(c.arg(1)):
+	case a.kind == set && c.Op == ir.OpMinus && a.areDrawn(c.arg(1), path):
 		a.take(c, path)
 	case a.kind == sequence && c.Op == ir.OpTail && a.isAt(c.arg(0), path) && a.isFilled(path):
 		a.take(c, path)
@@ -199,11 +199,18 @@ func (a *analysis) isBuiltOn(c closure, path []closure) bool {
 	return false
 }
 
-// areDrawn reports whether c lists messages that the step has chosen from its mailbox.
-func areDrawn(c closure) bool {
+// isDrawn reports whether c is a message that the step has chosen from the box at path. Only there is it sure to have arrived.
+func (a *analysis) isDrawn(c closure, path []closure) bool {
+	c = c.follow()
+	chosen := c.env.find(c.Bound)
+	return c.Op == ir.OpBound && chosen != nil && chosen.drawn && a.samePath(chosen.box, path)
+}
+
+// areDrawn reports whether c lists such messages.
+func (a *analysis) areDrawn(c closure, path []closure) bool {
 	c = c.follow()
 	for i := range c.Args {
-		if !c.arg(i).isDrawn() {
+		if !a.isDrawn(c.arg(i), path) {
 			return false
 		}
 	}

@@ -14,6 +14,7 @@ type reading struct {
 	uses []use
 	// isMessages says that the value is a box or a part of one: its members are messages that have arrived.
 	isMessages bool
+	box        []closure // the path to that box
 }
 
 // use is one mention of a box.
@@ -71,7 +72,7 @@ func (a *analysis) read(c closure) reading {
 		return joined(arg(0).flipped(), arg(1))
 	case ir.OpMinus, ir.OpSub, ir.OpGt, ir.OpGe:
 		left := arg(0)
-		return reading{uses: joined(left, arg(1).flipped()).uses, isMessages: c.Op == ir.OpMinus && left.isMessages}
+		return reading{uses: joined(left, arg(1).flipped()).uses, isMessages: c.Op == ir.OpMinus && left.isMessages, box: left.box}
 	case ir.OpMul:
 		if slices.ContainsFunc(c.Args, func(e *ir.Expr) bool { return e.Op == ir.OpInt && e.Int >= 0 }) {
 			return a.readOperands(c)
@@ -110,6 +111,7 @@ func (a *analysis) readPart(c closure, path []closure) reading {
 	r := a.readKeys(path)
 	if a.kind != nil {
 		r.isMessages = len(path) == a.depth
+		r.box = path
 		r.uses = append(r.uses, use{rises: true, falls: !r.isMessages, filter: literal(value.True)})
 	}
 	return r
@@ -249,12 +251,12 @@ func (a *analysis) readQuantifier(c closure) reading {
 		if narrows && set.isMessages && !b.Tuple {
 			set = a.narrowed(set, b.Names[0], condition)
 		}
-		sets = reading{uses: joined(sets, set).uses, isMessages: set.isMessages}
+		sets = reading{uses: joined(sets, set).uses, isMessages: set.isMessages, box: set.box}
 	}
 	body := a.read(c.arg(0))
 	switch c.Op {
 	case ir.OpFilter:
-		return reading{uses: joined(sets, body).uses, isMessages: sets.isMessages}
+		return reading{uses: joined(sets, body).uses, isMessages: sets.isMessages, box: sets.box}
 	case ir.OpExists:
 		return joined(sets, body)
 	case ir.OpForall:

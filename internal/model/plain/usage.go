@@ -159,7 +159,7 @@ func (a *analysis) statement(s ir.Stmt, names *env) *env {
 	case *ir.Choose:
 		set := a.read(closure{s.Set, names})
 		a.watch(s.Set, set.falling())
-		return &env{name: s.Name, outer: names, drawn: set.isMessages, among: closure{s.Set, names}, last: names.lastAssigned()}
+		return &env{name: s.Name, outer: names, drawn: set.isMessages, box: set.box, among: closure{s.Set, names}, last: names.lastAssigned()}
 	case *ir.If:
 		cond := closure{s.Cond, names}
 		a.watch(s.Cond, a.read(cond))
