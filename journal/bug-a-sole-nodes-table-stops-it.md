@@ -13,4 +13,4 @@ And a modelled crash reset the part that a process of the model had written, so 
 
 **Test.** `TestOneNodesTableIsHeldWhole`.
 
-**Cost.** None. The layout knows no constants, so a node of several processes counts as the only one if its first is declared with `=`.
+**Cost.** None. [A later fix](bug-a-tables-keys-are-taken-for-ids.md) replaced these rules.

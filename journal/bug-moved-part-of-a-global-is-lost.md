@@ -9,7 +9,7 @@ Found by an independent tester (a model), in [the fix for processes that change 
 **Fix.** Every id must stay on its node. `build.Holdings` lists what each node alone has of each stored global: all of it, the parts at its ids, or a plain process's parts. Each must stay its node's own, unless no other node has the variable, or a migration makes it anew.
 
 **What failed.** The first rule refused only a part that another node would own. The same tester then moved a durable mailbox to another reader, which left its letters behind, and had a node read a part that nobody wrote any more. Boxes now count as parts.
-The second rule wanted each old part within one new one, and refused a record that came to be assigned field by field. It is enough that its node, and no other, has some of it.
+The second rule wanted each old part within one new one, and refused a record that came to be assigned field by field. The third, that its node has some of it, [was too weak](bug-a-part-that-is-nobodys-is-read-stale.md).
 
 **Tests.** `TestAChangeKeepsEachThreadOnItsNode`, `TestAChangeKeepsEachPartOfAGlobalWithItsNode`.
 

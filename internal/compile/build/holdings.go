@@ -2,9 +2,11 @@ package build
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"instep/internal/front/ir"
+	"instep/internal/front/value"
 	"instep/internal/model/eval"
 	"instep/internal/model/layout"
 	"instep/internal/model/migrate"
@@ -16,19 +18,46 @@ type Holding struct {
 	migrate.Part
 	// Node is an index into the schema's nodes.
 	Node int
+
+	widths []int // for each key, how many the initial value has in its place; 0 if that is not known
 }
 
-// IsKeptIn reports whether, of some holdings, those that have data in common with h are of its node, and there is one.
-func (h Holding) IsKeptIn(others []Holding) (kept bool) {
+// IsKeptIn reports whether all of h is within those of some holdings that are its node's.
+// So a part that is nobody's has never been written, and any node may read its own copy of it.
+func (h Holding) IsKeptIn(others []Holding) bool {
+	level := len(h.Keys)
+	inner := map[string]bool{}
+	width := 0
 	for _, other := range others {
-		if h.Overlaps(other.Part) {
-			if other.Node != h.Node {
-				return false
-			}
-			kept = true
+		if other.Node != h.Node || !h.Overlaps(other.Part) {
+			continue
+		} else if len(other.Keys) <= level {
+			return true
+		}
+		part := h
+		part.Keys = other.Keys[:level+1]
+		if _, seen := inner[other.Keys[level]]; !seen && other.widths[level] > 0 {
+			inner[other.Keys[level]] = part.IsKeptIn(others)
+			width = other.widths[level]
 		}
 	}
-	return kept
+	return width > 0 && len(inner) == width && !slices.Contains(slices.Collect(maps.Values(inner)), false)
+}
+
+// widthsAlong gives the number of keys of each function on the way to a part of v, as far as v has that part.
+func widthsAlong(v value.Value, keys []string) []int {
+	widths := make([]int, len(keys))
+	for level := 0; level < len(keys) && v.IsFunc(); level++ {
+		f := v
+		v = value.None
+		for i, item := range f.Items() {
+			if f.Key(i).String() == keys[level] {
+				widths[level] = f.Len()
+				v = item
+			}
+		}
+	}
+	return widths
 }
 
 // Holdings says which node has what of a design's stored globals. The design has been compiled to the schema s, perhaps by an earlier release.
@@ -41,6 +70,17 @@ func Holdings(o Options, s *schema.Schema) (all []Holding, err error) {
 	if err != nil {
 		return nil, err
 	}
+	machine := eval.New(loaded.Design).Machine()
+	initial := func(v *ir.Var) value.Value {
+		if v.InitIn || v.Init == nil || len(ir.Mentions(v.Init)) > 0 {
+			return value.None
+		}
+		first, err := machine.Const(v.Init)
+		if err != nil {
+			return value.None
+		}
+		return first
+	}
 	for index, n := range s.Nodes {
 		for _, role := range placed.Roles {
 			for _, g := range role.Globals {
@@ -52,7 +92,7 @@ func Holdings(o Options, s *schema.Schema) (all []Holding, err error) {
 					return nil, err
 				}
 				for _, keys := range parts {
-					all = append(all, Holding{migrate.Part{Var: g.Var.Short, Keys: keys}, index})
+					all = append(all, Holding{migrate.Part{Var: g.Var.Short, Keys: keys}, index, widthsAlong(initial(g.Var), keys)})
 				}
 			}
 		}

@@ -10,10 +10,11 @@ import (
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
+	"instep/internal/model/eval"
 	"instep/internal/model/project"
 )
 
-// Layout is a design's deployment. It does not depend on the constants' values.
+// Layout is a design's deployment. The constants' values decide only whether a table's keys are ids, and whether it has one user.
 type Layout struct {
 	Roles     []*Role
 	ModelOnly []*ir.Process
@@ -210,6 +211,7 @@ func Nodes[ID any](r *Role, ids [][]ID) ([][]ID, error) {
 }
 
 type builder struct {
+	machine *eval.Machine // made when it is first needed
 	*Layout
 	design   *ir.Design
 	settings project.Settings

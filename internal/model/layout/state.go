@@ -10,12 +10,13 @@ import (
 
 // use is one mention of a variable in compiled code.
 type use struct {
-	role  *Role
-	pos   diag.Pos
-	write bool
-	own   bool     // of the process's own part of a PerSelf variable
-	index *ir.Expr // the first key, if there is one
-	self  bool     // that key is self
+	role    *Role
+	process *ir.Process
+	pos     diag.Pos
+	write   bool
+	own     bool     // of the process's own part of a PerSelf variable
+	index   *ir.Expr // the first key, if there is one
+	self    bool     // that key is self
 	// idle says that no node evaluates it: it is beside a ghost, or in a LET's definition as opposed to a call of that.
 	idle bool
 }
@@ -23,12 +24,13 @@ type use struct {
 // finder collects the uses of variables by one process.
 type finder struct {
 	*builder
-	role  *Role
-	self  *ir.Bound
-	alias map[*ir.Bound]*ir.Expr
-	defs  map[*ir.Def]bool // being walked
-	uses  map[*ir.Var][]use
-	idle  bool
+	role    *Role
+	process *ir.Process
+	self    *ir.Bound
+	alias   map[*ir.Bound]*ir.Expr
+	defs    map[*ir.Def]bool // being walked
+	uses    map[*ir.Var][]use
+	idle    bool
 }
 
 // findState sorts the globals that compiled code uses by why nodes do not share them.
@@ -39,6 +41,7 @@ func (b *builder) findState() {
 			f := &finder{
 				builder: b,
 				role:    role,
+				process: p,
 				self:    p.Self,
 				alias:   map[*ir.Bound]*ir.Expr{},
 				defs:    map[*ir.Def]bool{},
@@ -62,7 +65,8 @@ func (b *builder) place(v *ir.Var, uses []use) {
 	read := false
 	written := false
 	indexed := true
-	isTable := true // every use is by a key, in a node of several processes
+	var others []use // by another key than self
+	isTable := true  // every use is by a key, in a node of several processes
 	isAlone := uses[0].role.isSingle() && !slices.ContainsFunc(uses, func(u use) bool { return u.role != uses[0].role })
 	hasModelPart := slices.ContainsFunc(b.ModelOnly, func(p *ir.Process) bool { return assigns(p, v) })
 	anyWrite := slices.ContainsFunc(uses, func(u use) bool { return u.write })
@@ -78,11 +82,18 @@ func (b *builder) place(v *ir.Var, uses []use) {
 		isTable = isTable && u.index != nil && len(u.role.Processes) > 1
 		// In a node of several processes, one may use another's id. That is checked as the node runs.
 		indexed = indexed && (u.self || u.index != nil && len(u.role.Processes) > 1 && (hasModelPart || u.role.hasThreads() && !isAlone))
+		if !u.self {
+			others = append(others, u)
+		}
 		if v.PerSelf && !u.own && !u.self {
 			b.errs = append(b.errs, diag.Errorf(u.pos, "compiled code cannot use another process's %s", v.Short))
 			return
 		}
 	}
+	survives := v.Durable || v.Lazy
+	hasOneNode := func() bool { return len(roles) == 1 && (roles[0].isSingle() || len(b.nodesOf(roles[0])) == 1) }
+	// A key that may be no id stops the node, so such keys make parts only of what nodes could not have otherwise.
+	needsParts := func() bool { return written && (read || survives) && !hasOneNode() && b.mayBeKeyedByIDs(v, roles) }
 	sharing := Sole
 	switch {
 	case b.ResourceOf(v) != nil:
@@ -105,11 +116,11 @@ func (b *builder) place(v *ir.Var, uses []use) {
 		sharing = Copied
 	case Kind(b.settings.Resources[v.Name].Kind) == kindPrivate:
 		sharing = Private
-	case indexed:
+	case indexed && (!slices.ContainsFunc(others, b.mayMissItsNode) || needsParts()):
 		sharing = Indexed
 	case !written:
 		sharing = ReadOnly
-	case !read && (!isTable || len(roles) > 1):
+	case !read && (!isTable && !survives || !hasOneNode()):
 		sharing = Private
 	case len(roles) > 1:
 		other := uses[slices.IndexFunc(uses, func(u use) bool { return u.role == roles[1] })]
@@ -264,6 +275,10 @@ func (f *finder) isSelf(e *ir.Expr) bool {
 
 func (f *finder) add(v *ir.Var, u use) {
 	u.role = f.role
+	u.process = f.process
+	for u.index != nil && u.index.Op == ir.OpBound && f.alias[u.index.Bound] != nil {
+		u.index = f.alias[u.index.Bound]
+	}
 	u.self = f.isSelf(u.index)
 	u.idle = f.idle
 	f.uses[v] = append(f.uses[v], u)

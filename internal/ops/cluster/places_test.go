@@ -104,6 +104,30 @@ BoxOf == `+boxOf+`
 	p.change(shards(`<<"a", "b", "c">>`, "<<1, 2>>"), true, "")
 }
 
+func TestAChangeLetsNoNodeReadAFieldThatAnotherHasStored(t *testing.T) {
+	t.Parallel()
+	fees := func(rate, quote string) *version {
+		dir := t.TempDir()
+		noError(t, os.WriteFile(filepath.Join(dir, project.FileName), []byte("durable = true\n[[node]]\nprocesses = ['A']\n[[node]]\nprocesses = ['B']\n"), 0o600))
+		noError(t, os.WriteFile(filepath.Join(dir, "fees.tla"), []byte(`---- MODULE fees ----
+EXTENDS Integers
+(* --algorithm fees {
+    variables acct = [cash |-> 0, fee |-> 0];
+    process (A = 1) { open: acct.cash := @ + 1; rate: `+rate+`; }
+    process (B = 2) variables quote = 1; { ask: quote := `+quote+`; }
+} *)
+====`), 0o600))
+		v := &version{}
+		v.Project = must(project.Open(dir))
+		v.Schema = must(build.Source(t.Context(), build.Options{Project: v.Project, Unchecked: true})).Schema
+		return v
+	}
+	noError(t, keepHoldings(fees("acct.fee := 2", "1"), fees("skip", "1")))
+	if err := keepHoldings(fees("acct.fee := 2", "1"), fees("skip", "acct.fee")); err == nil {
+		t.Error("B may read the fee that only A has")
+	}
+}
+
 func embeddedPurse(t *testing.T, settings string) *project.Project {
 	p := purseDesign(t, settings)
 	p.Embedded = []string{"Machine"}
