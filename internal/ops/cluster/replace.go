@@ -26,6 +26,7 @@ type Replacement struct {
 	Outnumbered []int    `json:"outnumbered,omitempty"`
 	Warning     string   `json:"warning,omitempty"`
 	awaited     []string // those of Unheard that share a group with an old machine
+	unmoved     []string // those of Machines that an earlier run gave their addresses
 	dir         string
 }
 
@@ -42,6 +43,9 @@ func (r *Replacement) String() string {
 	text += " cluster.toml, bin and design from " + r.dir + " to each new one, and run there:"
 	for _, name := range r.Machines {
 		text += "\n  bin/node run --dir . --machine " + name
+	}
+	for _, name := range r.unmoved {
+		text += "\nAn earlier run gave " + name + " this address. No machine that has run there since is fenced."
 	}
 	return strings.TrimSpace(text + "\n" + r.Warning)
 }
@@ -68,7 +72,13 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 		return nil, err
 	}
 	leaving := slices.DeleteFunc(f.allHosts(), func(h int) bool { return planned.Hosts[h].Generation == f.Hosts[h].Generation })
-	if err := f.refuseLiveMajority(ctx, leaving); err != nil {
+	unmoved := slices.DeleteFunc(f.allHosts(), func(h int) bool { return slices.Contains(staying, h) || slices.Contains(leaving, h) })
+	r.unmoved = f.machinesOf(unmoved)
+	if err := f.refuseReplacedFolder(planned); err != nil {
+		return nil, err
+	} else if err := f.refuseReusedAddress(ctx, unmoved); err != nil {
+		return nil, err
+	} else if err := f.refuseLiveMajority(ctx, leaving); err != nil {
 		return nil, err
 	}
 	f.relieve(ctx, leaving)
@@ -160,6 +170,27 @@ func (r *Replacement) judge(f *Folder, staying []int, failed map[int]error) {
 	r.Unheard = f.machinesOf(slices.DeleteFunc(slices.Clone(staying), func(h int) bool { return failed[h] == nil }))
 	r.Fenced = len(r.awaited) == 0 && len(r.Outnumbered) == 0
 	r.Revision = f.Revision
+}
+
+// refuseReusedAddress refuses hosts that are named with their present address, unless that repeats an earlier run:
+// one that gave the address to a machine which runs, or has yet to.
+func (f *Folder) refuseReusedAddress(ctx context.Context, unmoved []int) error {
+	if len(unmoved) == 0 {
+		return nil
+	}
+	reports := f.Status(ctx).reports
+	for _, host := range unmoved {
+		h := f.Hosts[host]
+		gone := false
+		for _, report := range reports {
+			gone = gone || report != nil && report.Met[host] == h.Generation && reports[host] == nil
+		}
+		if gone || h.Generation == 1 {
+			return fmt.Errorf("nothing was changed: machine %s has that address now, and a new one there could not be told from it\n"+
+				"    hint: give the new machine another address; or, if the old one's disk is gone for good, just start the new one in its place", h.Machine)
+		}
+	}
+	return nil
 }
 
 // refuseLiveMajority keeps a majority of a group from leaving at once while some of it runs, since it may hold writes that the rest lacks.

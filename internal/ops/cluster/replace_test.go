@@ -173,3 +173,55 @@ func TestAFolderThatMissedAnUpgradeReplacesNothing(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAMachineIsNotReplacedAtItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	requireRefusal := func() {
+		t.Helper()
+		address, _, _ := deploy.SplitAddr(f.Hosts[2].Peer)
+		if r, err := f.Replace(t.Context(), map[string]string{"m2": address}); err == nil || !strings.Contains(err.Error(), "has that address now") {
+			t.Fatalf("%v, %v", r, err)
+		}
+	}
+	f.stop(2)
+	requireRefusal()
+
+	moves := map[string]string{"m2": loopback()}
+	must(f.Replace(t.Context(), moves))
+	repeat := func() {
+		t.Helper()
+		if r := must(f.Replace(t.Context(), moves)); !r.Fenced || !strings.Contains(r.String(), "An earlier run") {
+			t.Fatalf("a repeated run said %v", r)
+		}
+	}
+	repeat()
+	f.folders[2] = folder(t, *must(Open(f.Dir)).Cluster)
+	f.start(2)
+	eventually(t, "the new machine was met", func() bool { return f.Status(t.Context()).reports[0].Met[2] == 2 })
+	repeat()
+	f.stop(2)
+	requireRefusal()
+}
+
+func TestAnOldMachinesFolderNeverGetsTheNextSecret(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	moves := map[string]string{"m2": loopback()}
+	requireRefusal := func(err error) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), "a machine that stays") || f.file(2).Revision != 1 {
+			t.Fatal(err)
+		}
+	}
+	_, err := f.file(2).Replace(t.Context(), moves)
+	requireRefusal(err)
+
+	// A run that a machine misses leaves the old secret in force.
+	f.stop(1, 2)
+	must(f.Replace(t.Context(), moves))
+	f.start(1)
+	_, err = f.file(2).Replace(t.Context(), moves)
+	requireRefusal(err)
+	requireRefusal(f.file(2).FinishRotation(t.Context()))
+}

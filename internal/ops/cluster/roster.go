@@ -74,7 +74,23 @@ func (f *Folder) catchUp(ctx context.Context, hosts []int, moving []string) ([]d
 	if len(held) == 0 && len(hosts) > 0 {
 		return nil, fmt.Errorf("%w: none answers, so nothing was changed: %w", ErrUnconfirmed, firstError(failed))
 	}
-	return held, f.edit(func(c *deploy.Cluster) error { return c.Reconcile(held, moving) })
+	return held, f.edit(func(c *deploy.Cluster) error {
+		if err := c.Reconcile(held, moving); err != nil {
+			return err
+		}
+		return f.refuseReplacedFolder(c)
+	})
+}
+
+// refuseReplacedFolder refuses to go on to a cluster in which all hosts that have run in this folder are replaced,
+// since the cluster's next secret would be saved on their disk.
+func (f *Folder) refuseReplacedFolder(next *deploy.Cluster) error {
+	own := slices.DeleteFunc(f.allHosts(), func(h int) bool { return !f.HasRun(h) })
+	if len(own) == 0 || slices.ContainsFunc(own, func(h int) bool { return next.Hosts[h].Generation == f.Hosts[h].Generation }) {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: %s is the folder of the old %s, which must not get the cluster's next secret\n"+
+		"    hint: run this on a machine that stays", f.Dir, strings.Join(f.machinesOf(own), ", "))
 }
 
 // tell offers the folder's roster to hosts, and gives those that do not answer with the same content.
