@@ -38,6 +38,7 @@ type ending struct {
 	unread  int64 // how many bytes the copy has lost of what its keeper stored
 	// heard is a clock that the host had reached on a branch, by what it told a keeper that did not get that far.
 	heard, heardBranch uint64
+	heardFlushed       int64 // the position up to which it had then flushed its log, or 0 if it did not say
 	// flushed is the clock of a lost block that the host's receipt named, or 0.
 	flushed uint64
 }
@@ -93,11 +94,17 @@ func (p *part) lossWith(e ending, at record.Place, clock uint64, reason string, 
 	if p.hasBranch(e.heardBranch, at.Position) {
 		e.heard = 0 // that is still to come
 	}
+	isOnBranch := p.hasBranch(e.heardBranch, 0) || e.last.Branch == e.heardBranch
+	flushedToo := isRefuted
 	if at.Position > 0 && !p.goesBack(at) {
 		e.last = place{Clock: clock}
-		return e.loss(reason, isRefuted)
+	} else {
+		flushedToo = isRefuted || at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position
 	}
-	return e.loss(reason, isRefuted || at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position)
+	if !flushedToo && isOnBranch && 0 < e.heardFlushed && e.heardFlushed <= at.Position {
+		e.heard = 0 // a power cut takes as much
+	}
+	return e.loss(reason, flushedToo)
 }
 
 // wasUnwatched reports whether a host had a copy that was not live when its log broke off, at a clock.
@@ -203,6 +210,7 @@ func (c *cursor) endOf(status mirror.Status) ending {
 	if !status.WasLive && status.Heard > e.heard {
 		e.heard = status.Heard
 		e.heardBranch = status.HeardBranch
+		e.heardFlushed = status.HeardFlushed
 	}
 	return e
 }

@@ -196,6 +196,13 @@ func (p *part) hasBranch(branch uint64, from int64) bool {
 	})
 }
 
+// leavesBefore reports whether the part lacks a branch, or goes on in another before a position.
+func (p *part) leavesBefore(branch uint64, position int64) bool {
+	return !p.hasBranch(branch, 0) || slices.ContainsFunc(p.folder.Segments[1:], func(s record.Segment) bool {
+		return s.BranchID() != branch && s.Start.Position < position && !p.hasBranch(branch, s.Start.Position)
+	})
+}
+
 // reached is the clock that the host is known to have reached, by a copy as it was listed.
 func (p *part) reached() uint64 { return max(p.listed.End.Clock, p.listed.Heard) }
 

@@ -225,6 +225,25 @@ func TestAPowerCutNeedsNoLiveStreamForWhatWasFlushed(t *testing.T) {
 	k.eachWay(r, defaults, func(got *verify.Result) bool { return got.Result == verify.Pass && len(got.LostTails) == 1 })
 }
 
+// The host had told its keeper of events that neither has kept. It makes no difference who checks.
+func TestATailThatWasOnlyHeardOfIsUnboundedIfItWasFlushed(t *testing.T) {
+	t.Parallel()
+	for beyond := range 2 {
+		r, before, k, lost := losing(t, "power")
+		segments := must(record.List(os.DirFS(r.DataDir(1)))).Segments
+		boot := segments[slices.IndexFunc(segments, func(s record.Segment) bool { return s.BranchID() != segments[0].BranchID() })]
+		short := k.add(before, 1, boot.Clock, mirror.Sealed).set(func(s *mirror.Status) {
+			s.WasLive = false
+			s.Heard, s.HeardBranch, s.HeardFlushed = lost.status.Clock, lost.status.Branch, boot.Start.Position+int64(beyond)
+		})
+		k.parts[1] = []*copied{short, k.parts[1][1]}
+		k.eachWay(r, defaults, func(got *verify.Result) bool {
+			isBehind := slices.ContainsFunc(got.Gaps, func(g verify.Gap) bool { return g.Unbounded })
+			return isBehind == (beyond > 0) && got.FirstBad == nil
+		})
+	}
+}
+
 func TestDamageToACopyThatIsStillWrittenIsAFailure(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "killed")

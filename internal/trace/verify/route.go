@@ -116,7 +116,7 @@ func (c *cursor) firstNeeded(parts []*part) int {
 // isRedundant reports whether a copy adds nothing to its host's own log.
 func (c *cursor) isRedundant(p, own *part) bool {
 	isOlder := p.first().Log == own.first().Log && p.listed.End.Position < own.first().Start.Position
-	heardOfMore := p.listed.Heard > p.listed.End.Clock && !own.hasBranch(p.listed.HeardBranch, 0)
+	heardOfMore := p.listed.Heard > p.listed.End.Clock && own.leavesBefore(p.listed.HeardBranch, p.listed.HeardFlushed)
 	if !isOlder && (heardOfMore || !own.contains(p)) {
 		return false
 	}

@@ -104,6 +104,9 @@ func (r *run) addHost(result *Result, h *host) {
 	if h.awaited.Load() {
 		result.Awaited = append(result.Awaited, h.id)
 	}
+	if h.supply == stalled {
+		result.Unread = append(result.Unread, h.id)
+	}
 	if h.loss != nil {
 		result.Unavailable = append(result.Unavailable, h.id)
 	}

@@ -34,16 +34,21 @@ func patienceWith(behind []*verdict.Report) time.Duration {
 // goals has, by share, the clock that its hosts had reached when they were asked. No time of day comes into that.
 type goals map[int]time.Time
 
-func goalsOf(ctx context.Context, client *admin.Client, c *deploy.Cluster, shares []verdict.Share) goals {
+// askClocks gives the hosts' clocks, by id. That of one which does not answer is 0.
+func askClocks(ctx context.Context, client *admin.Client, c *deploy.Cluster) []uint64 {
 	hosts := make([]int, len(c.Hosts))
 	for host := range hosts {
 		hosts[host] = host
 	}
-	clocks := make([]uint64, len(hosts))
+	clocks := make([]uint64, len(c.Hosts))
 	admin.Each(hosts, func(host int) (err error) {
 		clocks[host], err = client.Clock(ctx, host)
 		return err
 	})
+	return clocks
+}
+
+func goalsOf(shares []verdict.Share, clocks []uint64) goals {
 	all := goals{}
 	for _, share := range shares {
 		for _, host := range share.Hosts {
@@ -64,6 +69,18 @@ func (g goals) isReached(r *verdict.Report, began time.Time) bool {
 	return r.Result == verdict.Fail || !r.Until.Before(goal)
 }
 
+// holdBack takes a report back to before its goal if its checker has gone on without a host that runs. The host may
+// have recorded anything meanwhile. runs reports whether one still does.
+func (g goals) holdBack(r *verdict.Report, runs func(host int) bool) {
+	if r == nil || r.Until.Before(g[r.Share]) {
+		return
+	}
+	if at := slices.IndexFunc(r.Unread, runs); at >= 0 {
+		r.Until = g[r.Share].Add(-time.Microsecond)
+		r.Problem = fmt.Sprintf("host %d runs, but its checker gets nothing from it", r.Unread[at])
+	}
+}
+
 // Await gives the checkers' verdict on the whole run up to now. It waits for as long as they are catching up,
 // and calls progress meanwhile. What they have not reached is a gap.
 func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary)) (*verify.Result, error) {
@@ -73,13 +90,23 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	}
 	began := time.Now()
 	shares := verdict.Shares(c)
-	goals := goalsOf(ctx, client, c, shares)
+	clocks := askClocks(ctx, client, c)
+	goals := goalsOf(shares, clocks)
+	runs := func(host int) bool {
+		if clocks[host] > 0 {
+			clocks[host], _ = client.Clock(ctx, host) // one that has gone down since has a lost tail
+		}
+		return clocks[host] > 0
+	}
 	isBehind := func(r *verdict.Report) bool { return r == nil || !goals.isReached(r, began) }
 	var reports []*verdict.Report
 	var reached time.Time // by the share that is furthest behind
 	var behind []*verdict.Report
 	for moved := began; time.Since(moved) < patienceWith(behind); {
 		reports = client.Verdicts(ctx, true)
+		for _, r := range reports {
+			goals.holdBack(r, runs)
+		}
 		behind = slices.DeleteFunc(slices.Clone(reports), func(r *verdict.Report) bool { return !isBehind(r) })
 		if len(behind) == 0 || !slices.ContainsFunc(reports, isFresh) && time.Since(began) > verdict.Stale {
 			break

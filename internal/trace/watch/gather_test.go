@@ -48,6 +48,19 @@ func TestACheckerHasCaughtUpOnlyAtItsHostsClock(t *testing.T) {
 	}
 }
 
+func TestACheckerHasNotCaughtUpWithoutAHostThatRuns(t *testing.T) {
+	now := time.Now()
+	g := goals{0: now}
+	for _, isRunning := range []bool{false, true} {
+		r := &verdict.Report{Findings: (&worker{}).describe(&verify.Result{Result: verify.Pass, Unread: []int{1}}).Findings}
+		r.Until = now.Add(time.Second)
+		g.holdBack(r, func(host int) bool { return host != 1 || isRunning })
+		if g.isReached(r, now) == isRunning {
+			t.Errorf("the host runs: %t, and the report is %+v", isRunning, r)
+		}
+	}
+}
+
 func TestAReplayThatPassesDoesNotOutrankTheChecker(t *testing.T) {
 	c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 3, Layout: deploy.NodeLayout, Port: 7000})
 	if err != nil {

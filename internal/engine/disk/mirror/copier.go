@@ -174,6 +174,7 @@ func (c *Copier) Begin(g Grant) error {
 	p.status.Clock = g.From.Clock
 	p.status.Heard = g.Clock
 	p.status.HeardBranch = g.Branch
+	p.status.HeardFlushed = g.Flushed
 	p.status.State = Behind
 	p.status.WasLive = false
 	c.receiving = p

@@ -45,6 +45,8 @@ type Grant struct {
 	// Branch and Clock are those of the log's end.
 	Branch uint64 `json:"branch"`
 	Clock  uint64 `json:"clock"`
+	// Flushed is the position up to which the log was on the disk when its last block began, or 0 if that is unknown.
+	Flushed int64 `json:"flushed,omitempty"`
 	// Contains says that the log goes through End, and Dropped that the host has deleted what came after that, or may.
 	Contains bool `json:"contains,omitempty"`
 	Dropped  bool `json:"dropped,omitempty"`

@@ -25,6 +25,7 @@ type Source struct {
 	// mu is never held while a disk or the network is waited for, since the host's loop takes it.
 	mu      sync.Mutex
 	end     record.Cursor
+	flushed int64 // as in a Grant
 	streams []*Stream
 	sizes   []int64    // by slot: of the last checkpoint
 	read    [][]string // by slot: the large messages that have come since its last block
@@ -87,6 +88,7 @@ func (s *Source) Stored(block *record.Block) {
 	defer s.mu.Unlock()
 	s.end.Place = block.Place
 	s.end.Clock = block.Clock
+	s.flushed = block.Flushed
 	for _, t := range s.streams {
 		if t.takesBlocks() {
 			t.gather(block)
@@ -207,7 +209,7 @@ func (s *Source) Subscribe(r Request, out Outlet) (*Stream, Grant, error) {
 	// The stream is listed first, so that it hears of any checkpoint that the grant lacks.
 	s.mu.Lock()
 	s.streams = append(s.streams, t)
-	g := Grant{State: s.stateSize(), Branches: s.branches, Pin: s.end.Position, Clock: s.end.Clock}
+	g := Grant{State: s.stateSize(), Branches: s.branches, Pin: s.end.Position, Clock: s.end.Clock, Flushed: s.flushed}
 	end := s.end.Position
 	s.mu.Unlock()
 	s.pinning.Lock()
