@@ -16,12 +16,9 @@ The same held of one call that fed two variables, of all tests for a new string,
 **Tests.** `uses_test.go` has eleven such changes. All passed before. Each is now `incomplete`, and `unsafe` once the model makes the telling deposit.
 
 **What failed.** Pairing each computation with all that go gave 17,006 edits between 0.2.0's store and today's.
-The first large run also crashed: the searches shared one evaluator for the deployed constants, without a lock. It has one now.
-
-**What was not done.** An edit that only decides whether a volatile variable is set is not followed into later steps' conditions. In the store `role` governs nearly every statement,
-so each change of a timeout would have to be seen in all that a node stores.
+The first large run also crashed: the searches shared one evaluator for the deployed constants, without a lock. It has one now, which `TestSearchesMayShareAVersionsEvaluator` shows.
 
 **Cost.** More harmless changes need a wider model or a waiver: those whose way to some variable exists in the text and never matters.
 
-**What is left.** A search is still a sample: one state stands for all, for each call and target. Once a stored value differs, what later steps make of it is left to the model's properties.
-Moved code that computes the same of *other* operands makes no pair, and two strangers that are more alike can crowd the true pair out.
+**What is left.** A search is still a sample: one state stands for all, for each call and target. Two strangers that are more alike can crowd the true pair out.
+[Tuples](bug-an-item-of-a-tuple-hides-a-changed-fee.md) and [later steps](bug-an-edit-is-not-followed-into-later-steps.md) needed fixes of their own.

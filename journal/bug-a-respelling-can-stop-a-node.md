@@ -1,14 +1,20 @@
-# A respelling that fails where the old code did not is shown to agree
+# A respelling that fails where the old code did not was shown to agree
 
-**Open. Found by** an independent tester (a model). `upgrade` approved two changes, as 262fd4c does, after which one request stopped both nodes:
+**Found by** an independent tester (a model). `upgrade` approved two changes, after which one request stopped both nodes:
 
 - `n <= Most - balance` became `balance + n <= Most`, which overflows for a deposit of 2^63-1.
 - `n # 1000 /\ (n * n) \div (1000 - n) >= 0` had its conjuncts swapped, and so divided by zero.
 
-In both, the new design has the fault by itself, outside its model's values.
+**Cause.** The prover shows two spellings equal wherever both are defined. Its sums are unbounded, and it sorts conjuncts.
 
-**Cause.** The prover shows two spellings equal wherever both are defined. Its sums are unbounded, and it sorts conjuncts (`internal/checker/mixed/forms.go`).
+**Fix.** `internal/checker/mixed/hazards.go` lists each operation that can fail, with the conditions that lead to it. A name or an argument counts where it is used.
+For each of the new spelling's, the prover must show that the old one fails too. Otherwise the result is `incomplete`, with the line and an id for a waiver. Any operator that is not listed as total can fail.
 
-**Why it is open.** It would have to show as well that each operation of the new code is defined wherever the old code was. Without bounds on the operands, no reordered sum would pass. That was not built.
+**Tests.** `TestARespellingThatCanFailIsNotPassed`, and `TestWhereTheProverFindsNoNewHazardTheEvaluatorFindsNoNewFailure`, which evaluates random respellings at the extreme integers.
+The row "two statements" of `TestAnotherSpellingIsPassed` was wrong: `b + n - f` is `b + (n - f)`, and `b := b + n; b := b - f` overflows sooner. It is now a row of the first test, and a pair that keeps the grouping has its place.
 
-**Test.** `TestChangesThatPassAndShouldNot`, as a known issue.
+**Wrong guess.** I expected no reordered sum to pass. Terms may change places; only new groups are refused.
+
+**Cost.** Nothing is known of a variable's range, so `i < n` may not become `i + 1 <= n` without a waiver. Lengths and counts are known to be small.
+
+**What is left.** A real edit that is seen in the model may still fail beyond the model's values, as any new design may. A field that every stored and sent record of its kind has is taken to be there.

@@ -1,13 +1,21 @@
-# An edit that is seen in one item of a tuple counts for the others
+# An edit that was seen in one item of a tuple counted for the others
 
-**Open. Found by** an independent tester (a model). A step stored `<<d, kept + n \div d>>`, and `d` went from 100 to 50. The first item differed in the model, and the second only for larger deposits than the model's.
+**Found by** an independent tester (a model). A step stored `<<d, kept + n \div d>>`, and `d` went from 100 to 50. The first item differed in the model, and the second only for larger deposits than the model's.
 `upgrade` exited with 0, and the replicas ended with 217390 and 217500.
-Two fields of one name, as in `[rate |-> [value |-> d], kept |-> [value |-> ...]]`, did the same. That is fixed: a field now goes by up to four names that lead to it, and a row of `TestWhatIsSeenOfAnEditDoesNotHideTheRest` shows it.
 
-**Cause.** `internal/checker/mixed/reach.go` knows a part of a value by the names of its fields, through any collections. A tuple is a collection like any sequence.
+**Cause.** What a search had to see was named by the fields of the stored value. Anything else that holds two results had the same fault: a set, a sequence that is appended to, two digits of one number, or two statements for one variable.
 
-**Why it is open.** A position does not last as a name does: `Tail`, `Append` and `\o` move it, and a stored value does not say which of its nested sequences was the tuple. No rule for that was built.
+**Fix,** in `internal/checker/mixed`:
 
-**Until then,** give such values the fields of a record, or let the model send a request for which each item differs.
+- `stations.go` ties a sighting to the text. Wherever one edit flows into two operands of an expression, or into an operand of a statement, each of those must be seen with another value, at each call.
+- A condition has no value to flow, so it must be seen in each part that the code under it computes. For that `influence.go` knows the positions of tuples, until `Tail` or `\o` moves them.
 
-**Test.** `TestChangesThatPassAndShouldNot`, as a known issue.
+**Tests.** Eight rows of `TestWhatIsSeenOfAnEditDoesNotHideTheRest`, which all passed the gate before. Each is now `incomplete`, and `unsafe` once the model makes the telling deposit.
+
+**What failed.** A part used to be named through any collections, so a changed item seemed to change its sequence's length, and `Append(log, n + 1)` would have been refused. Parts now have their depth.
+Requiring that `count` differs in `count := count + 2` needed a second request in the model, and shows nothing; it is left out.
+A place must also differ from the whole old version, lest two edits cancel. That refused a new arm that the old version never takes, in the case `deleted-migration-runs-its-back`.
+
+**Cost.** More harmless edits need a wider model or a waiver, such as a changed operand of `Max(0, x)` if `x` is never negative.
+
+**What is left.** One evaluation stands for all of one place, also for each round of a loop or each key of a function.

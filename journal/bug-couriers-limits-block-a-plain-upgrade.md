@@ -1,9 +1,9 @@
-# The couriers' own limits keep a plain design's upgrade from being judged (not fixed)
+# The couriers' own limits kept a plain design's upgrade from being judged
 
-Found by two independent testers (models) of upgrades.
+**Found by** two independent testers (models) of upgrades. Each edit of a step that reads a durable mailbox gave exit code 3, for a limit such as 64 "at Mailboxes:1", which no model of the user's can cross.
 
-**How it showed.** Each edit of a step that reads a durable mailbox gave exit code 3, for a limit such as 64 "at Mailboxes:1", which no model of the user's can cross. So such designs are pushed to `--unchecked`.
+**Cause.** The gate took the edits and limits from the compiled design, with its couriers and outboxes, and looked for them in models, which have neither.
 
-**Cause.** By the message, the couriers' code counts as the design's, with its limits. That has not been looked into, and no fix was tried.
+**Fix.** It compares plain processes as they are written. A mailbox counts as a link does. Since the text does not show a mailbox's `kind`, `to` or `forget`, a change of those is `incomplete`.
 
-**Test.** `TestAnEditOfAPlainDesignNeedsNoLimitOfItsCouriers` is expected to fail.
+**Test.** `TestAnEditOfAPlainDesignNeedsNoLimitOfItsCouriers`: harmless edits pass, and a hidden one, a limit of the design's own and a broken invariant do not.

@@ -86,7 +86,7 @@ func (m *merger) likeness(blocks pair[[][]ir.Stmt]) func(i, j int) int {
 
 // block merges two lists of statements.
 func (m *merger) block(old, now []ir.Stmt) (merged []ir.Stmt) {
-	if m.blocksAgree(old, now) {
+	if m.areRespelt(old, now) {
 		m.passOver(old, now)
 		return now
 	}
@@ -140,7 +140,7 @@ func (m *merger) replacement(old, now []ir.Stmt) (merged []ir.Stmt) {
 	leave := m.enter(first[0], first[1])
 	e := m.editAt(at, m.textsOf(0, old), m.textsOf(1, now))
 	leave()
-	agrees := func() bool { return m.blocksAgree(old, now) } // which also binds their names
+	agrees := func() bool { return m.areRespelt(old, now) } // which also binds their names
 	isUndone, after := &ir.Expr{Op: ir.OpBool}, now
 	if e = m.editOf(e, agrees); !agrees() {
 		isUndone, after = m.undone(e), m.added(e, now)
@@ -202,7 +202,7 @@ func (m *merger) statement(old, now ir.Stmt) ir.Stmt {
 		old, now := old.(*ir.Let), now.(*ir.Let)
 		agree, same := m.agree(old.Value, now.Value), m.formIn(1, now.Value)
 		if m.share(old.Name, s.Name); agree {
-			m.bound[old.Name], m.bound[s.Name] = same, same
+			m.bound[old.Name], m.bound[s.Name] = m.nameFor(same, 0, old.Value), m.nameFor(same, 1, now.Value)
 		}
 	case *ir.Choose:
 		m.share(old.(*ir.Choose).Name, s.Name)

@@ -14,6 +14,7 @@ import (
 	"instep/internal/model/eval"
 	"instep/internal/model/layout"
 	"instep/internal/model/migrate"
+	"instep/internal/model/plain"
 	"instep/runtime/schema"
 )
 
@@ -51,7 +52,7 @@ type nodeCode struct {
 	// counts has the constants that count its nodes or its levels, with those numbers. Models have as many as matter.
 	counts    map[*ir.Def]int64
 	links     []*ir.Var
-	sent      []*ir.Var // the links, and the other resources that carry what a node writes
+	sent      []*ir.Var // the links, the mailboxes, and the other resources that carry what a node writes
 	steps     []*ir.Step
 	defaults  map[string]*ir.Expr // that its migrations give to fields
 	rules     []rule              // of its migrations, if the data goes through them
@@ -89,6 +90,12 @@ func (v Version) codeOf(d *ir.Design, rules []rule) (*nodeCode, error) {
 		}
 		if r.Kind.IsLink() || r.Kind == layout.KindPort || r.Kind == layout.KindExternal {
 			code.sent = append(code.sent, r.Var)
+		}
+	}
+	declared := v.Project.Plain()
+	for _, box := range d.Vars {
+		if _, isMailbox := declared.Mailboxes[box.Name]; (isMailbox || slices.Contains(declared.Links, box.Name)) && !slices.Contains(code.sent, box) {
+			code.sent = append(code.sent, box)
 		}
 	}
 	var used []*ir.Expr
@@ -184,6 +191,11 @@ func alike(a, b value.Value) bool { return a.Digest() == b.Digest() }
 func (s *survey) deployed(side int) (*nodeCode, error) {
 	v := s.versions[side]
 	production := v.Project.Production(v.Lib)
+	// Plain processes are compared as they are written, which is how the models have them. Couriers are no part of a design.
+	production.Adapt = func(loaded *lower.Loaded) error {
+		plain.Place(loaded.Design, v.Project.Plain())
+		return nil
+	}
 	maps.Copy(production.Constants, v.Constants)
 	loaded, err := lower.Open(production)
 	if err != nil {
@@ -208,9 +220,16 @@ type changes struct {
 	limits     *limits
 	scales     *scales
 	verdicts   *verdicts
+	doubts     []doubt
 	words      vocabulary
 	replicated bool // so a model of one node shows nothing
 	carried    map[pair[string]]bool
+}
+
+// doubt is some places, by their ids, of which no search can show enough. Its reason has a verb for them.
+type doubt struct {
+	places map[string]use
+	reason string
 }
 
 // changesBetween compares the constants by name. One that only the old settings have is compared with one
@@ -248,7 +267,9 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	cs.limits = limitsBetween(unfolded)
 	cs.scales = scalesBetween(unfolded)
 	m := cs.merge(deployed)
-	cs.verdicts = &verdicts{unseen: m.claims(deployed[1].sent), ids: map[edit]string{}}
+	cs.doubts = []doubt{{m.newHazards, hazardReason}, {m.changedInMoving(), movingReason}}
+	cs.verdicts = &verdicts{ids: map[edit]string{}}
+	cs.verdicts.unseen, cs.verdicts.leads = m.claims(deployed[1].sent)
 	for _, e := range m.edits {
 		cs.verdicts.ids[e] = m.idOf(e, deployed)
 	}
@@ -397,6 +418,15 @@ func (cs *changes) unjudged() (reasons []string) {
 	if reasons != nil {
 		return reasons
 	}
+	for _, d := range cs.doubts {
+		var places []string
+		for id, at := range d.places {
+			places = append(places, fmt.Sprintf("%s (id %s)", at, id))
+		}
+		if slices.Sort(places); places != nil {
+			reasons = append(reasons, fmt.Sprintf(d.reason, strings.Join(places, ",\n  and at ")))
+		}
+	}
 	if unreached := cs.limits.unreached(); unreached != nil {
 		reasons = append(reasons, fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n%s",
 			strings.Join(append(changed, "code that has a limit changes"), ", "), models, strings.Join(unreached, ",\n  nor at "), advice))
@@ -410,6 +440,12 @@ func (cs *changes) unjudged() (reasons []string) {
 
 const editAdvice = "let a client of the model send a request for which the change matters, or give the model's constants values " +
 	"for which it does; or give more --effort. If it can never matter, keep the old spelling, or waive it as \"edits ID ...\""
+
+const hazardReason = "code is spelt otherwise, and may overflow or lack a value where the old did not, at %s\n" +
+	"keep the old grouping of each sum, and each operation behind its old guards. If it can never fail, waive it as \"edits ID ...\""
+
+const movingReason = "an assignment moves to another step, and is not shown to stay the same, at %s\n" +
+	"move it in one upgrade, with its operands in variables as they are written, and change it in another; or waive it as \"edits ID ...\""
 
 const advice = "make each limit a constant, and let a .cfg file scale it down until the model goes beyond it, " +
 	"with the limits in their deployed order; or give more --effort"

@@ -56,12 +56,21 @@ func (e edit) String() string {
 	return e[1].String()
 }
 
-// target is a stored variable, a link or a port, or a field within it, by all the names that lead there. The zero target stands for any.
-type target struct{ variable, field string }
+// target is a stored variable, a link or a port, or a part of it, by the keys that lead there; or else a station.
+// The zero target stands for any variable, link or port.
+type target struct {
+	variable, field string
+	station         station
+}
 
 func (t target) String() string {
 	name := t.variable[strings.LastIndex(t.variable, ".")+1:]
-	if t.field != "" {
+	switch {
+	case t.station != station{}:
+		return fmt.Sprintf("the value at %s:%d:%d", t.station.pos.File, t.station.pos.Line, t.station.pos.Col)
+	case strings.Contains(t.field, atPosition):
+		return fmt.Sprintf("the item %s in %s", strings.ReplaceAll(t.field, atPosition, ""), name)
+	case t.field != "":
 		return fmt.Sprintf("the field %s in %s", t.field, name)
 	}
 	return name
@@ -78,6 +87,7 @@ type verdicts struct {
 	mu     sync.Mutex
 	unseen map[edit][]target
 	ids    map[edit]string // by which waivers name the edits
+	leads  map[route]bool  // to any station
 }
 
 func (v *verdicts) lacks(e edit) []target {

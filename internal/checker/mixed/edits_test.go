@@ -107,7 +107,7 @@ func TestAnotherSpellingIsPassed(t *testing.T) {
 		"other names":     {"Fee(", "Charge(", "r.body", "request.body", "(r =", "(request =", "r.conn", "request.conn", "r.seq", "request.seq", "serve:", "work:"},
 		"another order":   {charge, "balance := log[applied] - Fee(log[applied]) + balance;"},
 		"a name":          {charge, "with (n = log[applied]) { balance := balance + n - Fee(n); };"},
-		"two statements":  {charge, "balance := balance + log[applied]; balance := balance - Fee(log[applied]);"},
+		"two statements":  {charge, "with (before = balance) { balance := log[applied] - Fee(log[applied]); balance := before + balance; };"},
 		"an operator":     {charge, "balance := balance + Net(log[applied]);", "(*\n--mpcal", "Net(n) == LET fee == Fee(n) IN n - fee\n(*\n--mpcal"},
 		"a denial":        {"IF a > b THEN a ELSE b", "CASE a <= b -> b [] OTHER -> a"},
 		"a bound":         {"r.body > 0", "1 <= r.body"},
@@ -127,6 +127,7 @@ func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
 		"a new stored variable":  append(withVariable("total = 0, \\* @durable"), charge, charge+" total := total + 1;"),
 		"a new volatile one":     append(withVariable("asks = 0,"), "if (self = 1 /\\", "asks := 1 - asks; if (self = 1 /\\", reply, "balance |-> balance + asks]"),
 		"a local name's reply":   {reply, "balance |-> LET shown == balance + 1 IN IF shown > 1 THEN shown ELSE 0]"},
+		"another deposit":        {"Append(log, r.body)", "Append(log, r.body + 1)"},
 		"a request that it bars": {"r.body > 0", "r.body > 1"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -40,16 +40,30 @@ func (p *prover) try(body []ir.Stmt) ending {
 	store, world := p.store, p.world
 	p.store = maps.Clone(store)
 	delete(p.store, hasEnded) // or they would not be run
+	var taken []*form         // what has been chosen or read, which the later statements wait for
 	for i, s := range body {
 		if ended := p.held(hasEnded); ended.value != value.Bool(false) {
 			stays := ending{with(p.store, hasEnded, known(value.True)), p.world}
-			p.branch(ended, stays, p.try(body[i:]))
+			p.incur(p.hazardsOf(func() { p.branch(ended, stays, p.tryIf(ended.not(), body[i:])) }), taken...)
 			break
 		}
-		p.run(s)
+		guards := append(slices.Clip(taken), p.held(awaited))
+		p.incur(p.hazardsOf(func() { p.run(s) }), guards...)
+		switch s := s.(type) {
+		case *ir.Choose:
+			taken = append(taken, unknown("taken", p.bound[s.Name].digest))
+		case *ir.Read:
+			taken = append(taken, unknown("taken", p.bound[s.Into].digest))
+		}
 	}
 	end := ending{p.store, p.world}
 	p.store, p.world = store, world
+	return end
+}
+
+// tryIf is try, for statements that are reached only if a condition holds.
+func (p *prover) tryIf(holds *form, body []ir.Stmt) (end ending) {
+	p.under(holds, func() { end = p.try(body) })
 	return end
 }
 
@@ -86,7 +100,7 @@ func (p *prover) forget(cause uint64, body ...ir.Stmt) {
 func (p *prover) run(s ir.Stmt) {
 	switch s := s.(type) {
 	case *ir.Let:
-		p.bound[s.Name] = p.form(s.Value)
+		p.bound[s.Name] = p.named(s.Value)
 	case *ir.Await:
 		p.store[awaited] = conjunction(p.held(awaited), p.form(s.Cond))
 	case *ir.Choose:
@@ -98,15 +112,17 @@ func (p *prover) run(s ir.Stmt) {
 	case *ir.Yield:
 		p.happen("yield", p.form(s.Value).digest, ending{p.store, p.world}.digest())
 	case *ir.Assign:
-		name := p.nameOf(s.Var)
-		p.store[name] = edited(p.held(name), p.forms(s.Path), p.form(s.Value))
+		name, path := p.nameOf(s.Var), p.forms(s.Path)
+		p.follow(s.Pos, p.held(name), path)
+		p.store[name] = edited(p.held(name), path, p.form(s.Value))
 	case *ir.Read:
 		p.bound[s.Into] = p.access(s, p.form(s.Index))
 	case *ir.Write:
 		p.bound[s.Arg] = p.form(s.Value)
 		p.access(s, p.form(s.Index), p.bound[s.Arg])
 	case *ir.If:
-		p.branch(p.form(s.Cond), p.try(s.Then), p.try(s.Else))
+		holds := p.form(s.Cond)
+		p.branch(holds, p.tryIf(holds, s.Then), p.tryIf(holds.not(), s.Else))
 	case *ir.Either:
 		var ends []uint64
 		for _, b := range s.Branches {
@@ -147,13 +163,15 @@ func (p *prover) loop(s *ir.For) {
 	defer p.bindAny(s.Name)()
 	p.store = maps.Clone(p.store)
 	p.forget(p.depth, s)
-	round := p.try(s.Body)
+	var round ending
+	inside := p.hazardsOf(func() { round = p.try(s.Body) })
+	all := hashOf("loop", p.depth, from.digest, to.digest, before.digest(), round.digest())
+	p.incur(inside, unknown("round", all))
 	isIdle := round.digest() == ending{p.store, p.world}.digest()
 	p.store = before.store
 	if isIdle {
 		return
 	}
-	all := hashOf("loop", p.depth, from.digest, to.digest, before.digest(), round.digest())
 	p.forget(all, s)
 	if round.world.digest != p.world.digest {
 		p.happen("loop", all)

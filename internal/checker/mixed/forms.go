@@ -23,8 +23,9 @@ type form struct {
 	opposite  *form      // its negation, once that has been made
 	conjuncts []*form
 	operator  func(args []*form) *form
-	isCount   bool   // so it is not negative
-	field     string // if it is that of a record
+	deferred  *deferred // if it is bound to a name, and has hazards
+	isCount   bool      // so it is not negative
+	field     string    // if it is that of a record
 
 	// remake gives the form from its parts, or what it would be with others. A form that binds a name has no parts.
 	parts      []*form

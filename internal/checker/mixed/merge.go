@@ -25,7 +25,11 @@ type merger struct {
 	within map[edit]map[uint64]bool // the same for each piece of the edit for some strings
 	way    edit                     // the calls that lead to the code that is being merged
 	asks   map[*ir.Def]int          // the questions whether an edit is undone, with its number
-	strays []stray
+	// reshapes has those that give a record other fields, and says whether a migration does just that to the data.
+	reshapes map[*ir.Def]bool
+	strays   []stray
+	// newHazards has, by its id, each place at which code that agrees with the old can fail. It is nil for a model.
+	newHazards map[string]use
 	// ofConstants has the numbers of the edits that are only a constant with another value.
 	ofConstants map[int]bool
 	starts      []start
@@ -49,14 +53,18 @@ func (cs *changes) merge(codes pair[*nodeCode]) *merger {
 	n := namingOf(codes)
 	m := &merger{design: new(*codes[1].Design), merging: map[*ir.Def]*ir.Def{}, ofConstants: map[int]bool{}}
 	m.texts, m.asks, m.copies = map[edit]pair[uint64]{}, map[*ir.Def]int{}, map[*ir.Def][]*ir.Def{}
-	m.within = map[edit]map[uint64]bool{}
+	m.within, m.reshapes = map[edit]map[uint64]bool{}, map[*ir.Def]bool{}
 	m.prover = &prover{
 		naming: n, deployed: cs.scales.deployed, levels: cs.levels(), words: cs.words, world: unknown("world"),
 		bound: map[*ir.Bound]*form{}, store: map[string]*form{}, open: map[*ir.Def]uint64{}, calls: map[callKey]*form{},
 	}
+	if codes == m.deployed {
+		m.newHazards = map[string]use{}
+	}
 	m.clock = &ir.Var{Name: "undone edits", Index: len(m.design.Vars)}
 	m.design.Vars = append(slices.Clip(m.design.Vars), m.clock)
 	m.old = &transplant{naming: n, into: m.design, names: map[*ir.Bound]*ir.Bound{}, made: map[*ir.Def]*ir.Def{}}
+	m.old.isCopy = map[*ir.Expr]bool{}
 	m.design.Processes = nil
 	for _, steps := range n.steps {
 		clear(m.store)
@@ -219,7 +227,7 @@ func (m *merger) loneEdit(side int, at diag.Pos, text uint64) edit {
 // editFor is the edit that puts one expression in the place of another.
 func (m *merger) editFor(old, now *ir.Expr) edit {
 	e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, m.meaningOf(0, old), m.meaningOf(1, now))
-	return m.editOf(e, func() bool { return m.agree(old, now) })
+	return m.editOf(e, func() bool { return m.isRespelt(old, now) })
 }
 
 // alone merges code that an edit has added. What is only for a new string takes the place of nothing.
@@ -275,7 +283,7 @@ func (m *merger) expr(old, now *ir.Expr) *ir.Expr {
 	switch {
 	case now == nil:
 		return nil
-	case old != nil && m.agree(old, now):
+	case old != nil && m.isRespelt(old, now):
 		return now
 	case now.Op == ir.OpLet || old != nil && old.Op == ir.OpLet:
 		return m.let(old, now)
@@ -409,7 +417,22 @@ func (m *merger) record(old, now *ir.Expr) *ir.Expr {
 		}
 	}
 	e := m.editAt(pair[diag.Pos]{old.Pos, now.Pos}, m.wordsOf(old), m.wordsOf(now))
-	return operation(ir.OpIf, m.undone(e), before, after)
+	isUndone := m.undone(e)
+	m.reshapes[isUndone.Def] = m.isConverted(0, old, now) || m.isConverted(1, now, old)
+	return operation(ir.OpIf, isUndone, before, after)
+}
+
+// isConverted reports whether a record of one side is to the other's as stored data is: it lacks only fields that
+// the other side's migrations add, and the other has the migrations' values there.
+func (m *merger) isConverted(side int, lesser, greater *ir.Expr) bool {
+	for i, name := range greater.Names {
+		given := m.deployed[1-side].defaults[name]
+		isAdded := given != nil && m.deployed[side].defaults[name] == nil
+		if !slices.Contains(lesser.Names, name) && (!isAdded || !same(m.formIn(1-side, given), m.formIn(1-side, greater.Args[i]))) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(lesser.Names, func(name string) bool { return !slices.Contains(greater.Names, name) })
 }
 
 // cases merges the arms of two conditionals, which are at these places. An arm that comes or goes is an edit of its own.

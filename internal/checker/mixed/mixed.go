@@ -22,6 +22,7 @@ import (
 	"instep/internal/checker/walk"
 	"instep/internal/front/ir"
 	"instep/internal/model/fault"
+	"instep/internal/model/plain"
 	"instep/internal/model/project"
 	"instep/runtime/schema"
 )
@@ -100,6 +101,9 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	if err := errors.Join(routeErr, oldErr, newErr); err != nil {
 		return s.conclude([]string{"the two versions cannot be put in one model: " + err.Error()}), nil
 	}
+	if reasons := changedMailboxes(old.Project.Plain(), next.Project.Plain()); reasons != nil {
+		return s.conclude(reasons), nil
+	}
 	migrates := len(old.Schema.Migrations) != len(next.Schema.Migrations)
 	if opts.Stop && !migrates && meaning(before.Design) == meaning(now.Design) {
 		return &s.Report, nil // a restart
@@ -109,6 +113,7 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	s.changes.waive(old.Project) // for the way back
 	if opts.Reverses {
 		clear(s.changes.verdicts.unseen)
+		s.changes.doubts = nil // the nodes have run that code before
 	}
 	if err := s.checkAll(ctx); err != nil {
 		return nil, err
@@ -198,6 +203,17 @@ func changedReads(old, next project.Settings) (reasons []string) {
 	for name, r := range next.Resources {
 		if before := old.Resources[name].Read; before != "" && r.Read != before {
 			reasons = append(reasons, fmt.Sprintf("the read of [resource.%s] changes, and no model has it", name))
+		}
+	}
+	return reasons
+}
+
+// changedMailboxes names those whose messages the settings route or forget differently. The designs' code does not show that.
+func changedMailboxes(old, next plain.Options) (reasons []string) {
+	for name, now := range next.Mailboxes {
+		before, isOld := old.Mailboxes[name]
+		if isOld && (before.Kind != now.Kind || before.To != now.To || !maps.Equal(before.Forget, now.Forget)) {
+			reasons = append(reasons, fmt.Sprintf("the kind, to or forget of [mailbox.%s] changes, and no model compares those", name))
 		}
 	}
 	return reasons

@@ -426,3 +426,30 @@ func TestDurablePlainProcessesAreJudgedInAFullStop(t *testing.T) {
 		})
 	}
 }
+
+// Keys gain a field, as a migration says. The total of all balances does not depend on how their keys are spelt.
+func TestAKeyMayGainTheFieldThatAMigrationGivesIt(t *testing.T) {
+	t.Parallel()
+	const pots = "[[migration]]\nname = 'pots'\nfields.pot = '0'\n"
+	with := func(settings, key string) mixed.Version {
+		return versionOf(t, "testdata/bank", settings, slices.Concat(withVariable("pots = <<>>, \\* @durable"), []string{
+			"Sequences,", "Sequences, TLC,", "Deposits = 2", "Deposits = 1", charge, charge + " pots := (" + key + " :> balance) @@ pots;",
+			"Fee(n) ==", `Total(f) == IF f = <<>> THEN 0 ELSE f[CHOOSE k \in DOMAIN f : TRUE]  Fee(n) ==`, "balance |-> balance]", "balance |-> Total(pots)]",
+		})...)
+	}
+	old := with("", "[owner |-> 7]")
+	requireVerdict(t, old, with(pots, "[owner |-> 7, pot |-> 0]"), explore.OK, "")
+	if r := upgrade(t, old, with(pots, "[owner |-> 7, pot |-> log[applied] - log[applied] \\div 1]"), true); r.Verdict != explore.Incomplete {
+		t.Errorf("with another value than the migration's, the check gives %s", r.Result)
+	}
+}
+
+// The new arm is taken for the old one that it resembles, so the old version does not come to what differs in it.
+func TestAnEditIsSeenInAnArmThatTheOldVersionDoesNotTake(t *testing.T) {
+	t.Parallel()
+	with := func(amount, shown string) mixed.Version {
+		const reply = "port[self] := [conn |-> r.conn, seq |-> r.seq, body |-> [applied |-> applied, balance |-> balance]];"
+		return bank(t, []string{reply, "if (r.body = " + amount + ") { " + strings.Replace(reply, "|-> balance", "|-> "+shown, 1) + " };"})
+	}
+	requireVerdict(t, with("0", "balance"), with("1", "balance + 1"), explore.OK, "")
+}

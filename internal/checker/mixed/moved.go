@@ -147,7 +147,7 @@ func (m *merger) pairStray(s stray, now computation, gone []computation) {
 		return len(old.holes) != len(now.holes) || slices.Contains(comparing, old.Op) != slices.Contains(comparing, now.Op)
 	})
 	for _, old := range gone {
-		if m.shareAll(old.holes, now.holes); m.agree(old.Expr, now.Expr) {
+		if m.shareAll(old.holes, now.holes); m.isRespelt(old.Expr, now.Expr) {
 			return
 		}
 	}

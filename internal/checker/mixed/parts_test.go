@@ -1,12 +1,10 @@
 package mixed_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"instep/internal/checker/explore"
-	"instep/internal/selftest/known"
 )
 
 func TestAMigrationReadsOnlyItsNodesParts(t *testing.T) {
@@ -28,12 +26,25 @@ func TestAMigrationReadsOnlyItsNodesParts(t *testing.T) {
 }
 
 func TestAnEditOfAPlainDesignNeedsNoLimitOfItsCouriers(t *testing.T) {
-	t.Parallel()
-	next := versionOf(t, "testdata/tally", "", "acct[self] := [sum |-> acct[self].sum + Head(inbox[self]), count |-> acct[self].count + 1];",
-		"acct[self].sum := @ + Head(inbox[self]) || acct[self].count := @ + 1;")
-	var wrong error
-	if r := upgrade(t, versionOf(t, "testdata/tally", ""), next, true); strings.Contains(r.Reason, "Mailboxes:") {
-		wrong = errors.New(r.Reason)
+	const sum = "sum + Head(inbox[self])"
+	for name, test := range map[string]struct {
+		edits []string
+		want  explore.Verdict
+		said  string
+	}{
+		"an edit that is seen": {[]string{"count + 1", "count + 2"}, explore.OK, ""},
+		"another message":      {[]string{"inbox[2], 5", "inbox[2], 6"}, explore.OK, ""},
+		"another capacity":     {[]string{`kind = "sequence"`, "kind = 'sequence'\ncapacity = 9"}, explore.OK, ""},
+		"an edit that is not":  {[]string{sum, sum + " + (Head(inbox[self]) - 5) * (Head(inbox[self]) - 100)"}, explore.Incomplete, "tally.tla:9"},
+		"a limit of its own":   {[]string{"count + 1", "count + (IF acct[self].sum < 1000 THEN 2 ELSE 3)"}, explore.Incomplete, "with the limit 1000"},
+		"a broken invariant":   {[]string{sum, sum + " + 1", "{0,100}", "{0,101}"}, explore.Invariant, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := upgrade(t, versionOf(t, "testdata/tally", ""), versionOf(t, "testdata/tally", "", test.edits...), true)
+			if r.Verdict != test.want || !strings.Contains(r.Reason, test.said) || strings.Contains(r.Reason, "Mailboxes:") {
+				t.Errorf("the check gives %s", r.Result)
+			}
+		})
 	}
-	known.Issue(t, "couriers-limits-block-a-plain-upgrade", wrong)
 }

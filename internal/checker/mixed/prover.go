@@ -26,6 +26,8 @@ type prover struct {
 	calls map[callKey]*form
 	// absent, if it is not nil, makes each string that one version cannot hold equal to no other value. It gets those that are tested for.
 	absent map[string]bool
+	// hazards, if it is not nil, gets those of the code that is run.
+	hazards hazards
 }
 
 // These are kept as variables are: all that a step has waited for, whether it has ended, and where it goes on.
@@ -81,11 +83,14 @@ func (p *prover) form(e *ir.Expr) *form {
 		}
 		return p.held(p.nameOf(e.Var))
 	case ir.OpLambda:
-		f := p.body(e.Def)
+		var f *form
+		inside := p.hazardsOf(func() { f = p.body(e.Def) })
+		p.incur(inside, f)
 		f.operator = func(args []*form) *form { return p.call(e.Def, args) }
 		return f
 	case ir.OpExcept:
 		f, keys := p.form(e.Args[0]), p.forms(e.Args[2:])
+		p.follow(e.Pos, f, keys)
 		replaced := f
 		for _, key := range keys {
 			replaced = selected(replaced, key)
@@ -100,7 +105,7 @@ func (p *prover) form(e *ir.Expr) *form {
 			defer p.bindAny(name)()
 		}
 	}
-	args := append(p.forms(e.Args), sets...)
+	args := append(p.arguments(e, sets), sets...)
 	switch {
 	case e.Op == ir.OpCall:
 		return p.call(e.Def, args)
@@ -108,17 +113,25 @@ func (p *prover) form(e *ir.Expr) *form {
 		args[0] = args[0].not()
 		return p.binding(ir.OpForall, args...).not()
 	case e.Binders != nil:
-		return p.binding(e.Op, args...)
+		return p.operate(e, args, p.binding(e.Op, args...))
 	case e.Op != ir.OpBound:
-		return p.primitive(e, args)
+		return p.operate(e, args, p.primitive(e, args))
 	case p.bound[e.Bound] == nil:
 		return unknown("name " + e.Bound.Name)
 	case len(args) == 0:
-		return p.bound[e.Bound]
+		return p.use(p.bound[e.Bound])
 	case p.bound[e.Bound].operator != nil:
 		return p.bound[e.Bound].operator(args)
 	}
-	return applied(ir.OpCall, "", append(args, p.bound[e.Bound])...)
+	return p.opaque(applied(ir.OpCall, "", append(args, p.bound[e.Bound])...), args)
+}
+
+// opaque is a call that is not unfolded. It may use any of its arguments, but the same call uses the same.
+func (p *prover) opaque(call *form, args []*form) *form {
+	for _, arg := range args {
+		p.under(call, func() { p.use(arg) })
+	}
+	return call
 }
 
 // binding is an operator that binds the innermost names. Those go by their depth, so the form must say which that is:
@@ -228,10 +241,10 @@ func (p *prover) call(d *ir.Def, args []*form) *form {
 		d = deployed
 	}
 	if depth, isOpen := p.open[d]; isOpen {
-		return unknown("recursion", append(digestsOf(args), depth)...)
+		return p.opaque(unknown("recursion", append(digestsOf(args), depth)...), args)
 	}
 	key := callKey{d, hashOf("", append(digestsOf(args), p.depth)...)}
-	if f := p.calls[key]; f != nil {
+	if f := p.calls[key]; f != nil && (p.hazards == nil || len(args) == 0) {
 		return f
 	}
 	f := p.unfold(d, args, deployed != nil)
@@ -253,10 +266,13 @@ func (p *prover) unfold(d *ir.Def, args []*form, isConstant bool) *form {
 	case d.Recursive:
 		p.depth++
 		p.open[d] = p.depth
-		body := p.body(d)
+		var body *form
+		inside := p.hazardsOf(func() { body = p.body(d) })
 		delete(p.open, d)
 		p.depth--
-		return applied(ir.OpCall, "", append(slices.Clip(args), body)...)
+		call := applied(ir.OpCall, "", append(slices.Clip(args), body)...)
+		p.incur(inside, call)
+		return p.opaque(call, args)
 	}
 	for i, param := range d.Params {
 		defer p.bind(param, args[i])()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"instep/internal/front/ir"
@@ -206,4 +207,54 @@ func TestWhatTheProverShowsTheEvaluatorFinds(t *testing.T) {
 	if missed > rounds/50 || slipsShown < rounds/10 {
 		t.Fail()
 	}
+}
+
+func TestWhereTheProverFindsNoNewHazardTheEvaluatorFindsNoNewFailure(t *testing.T) {
+	t.Parallel()
+	s := newSpeller()
+	var vouched, refused int
+	for round := range 1500 {
+		p, code := newProver()
+		old := []func(int) *ir.Expr{s.integer, s.condition}[round%2](2 + round/2%2)
+		now := s.respelt(old)
+		m := &merger{prover: p, newHazards: map[string]use{}}
+		code.Design = &ir.Design{}
+		if !m.isRespelt(old, now) || len(m.newHazards) > 0 {
+			refused++
+			continue
+		}
+		vouched++
+		for range 30 {
+			state, holes := s.state(), computation{holes: s.names}
+			state[s.IntN(2)] = number([]int{0, math.MaxInt64, math.MinInt64}[s.IntN(3)])
+			_, wasDefined := code.evaluate(holes.filled(old, state))
+			if _, isDefined := code.evaluate(holes.filled(now, state)); wasDefined && !isDefined {
+				t.Fatalf("round %d: only the new spelling fails", round)
+			}
+		}
+	}
+	if t.Logf("%d respellings were vouched for, and %d were not", vouched, refused); vouched < 500 || refused < 25 {
+		t.Fail()
+	}
+}
+
+// All searches ask a deployed version for the values of constants, and its evaluator serves one caller at a time.
+func TestSearchesMayShareAVersionsEvaluator(t *testing.T) {
+	t.Parallel()
+	_, code := newProver()
+	var all sync.WaitGroup
+	for search := range 8 {
+		all.Go(func() {
+			i := &ir.Bound{Name: "i"}
+			for round := range 500 {
+				sum := operation(ir.OpAdd, &ir.Expr{Op: ir.OpBound, Bound: i}, number(1000*search+round))
+				table := &ir.Expr{Op: ir.OpFunc, Binders: []ir.Binder{{Names: []*ir.Bound{i}, Set: operation(ir.OpRange, number(1), number(200))}}, Args: []*ir.Expr{sum}}
+				if v, ok := code.evaluate(table); !ok || v.Items()[199].Int() != int64(200+1000*search+round) {
+					t.Errorf("search %d gets %s", search, v.Brief(40))
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
 }

@@ -1,11 +1,13 @@
 package mixed_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
 	"instep/internal/checker/explore"
 	"instep/internal/checker/mixed"
+	"instep/internal/model/project"
 )
 
 // Each row has two spellings of what a deposit n does, with limits that the model does not reach, and a slip in the second.
@@ -67,6 +69,60 @@ func TestARespellingIsPassedAndASlipInItIsNot(t *testing.T) {
 			if r := upgrade(t, old, with(strings.Replace(test.next, test.right, test.slip, 1)), false); r.Verdict != explore.Incomplete {
 				t.Errorf("with the slip, the check gives %s", r.Result)
 			}
+		})
+	}
+}
+
+// Each row has two spellings with one value. The second fails for a deposit that the model does not make, unless it is safe.
+func TestARespellingThatCanFailIsNotPassed(t *testing.T) {
+	const quotient = `n \div (1000 - n)`
+	when := func(test string) string { return "if (" + test + ") { balance := balance + n; };" }
+	for name, test := range map[string]struct {
+		old, next string
+		isSafe    bool
+	}{
+		"a sum that can overflow":     {old: when("n <= Den - balance"), next: when("balance + n <= Den")},
+		"a sum that is regrouped":     {old: when("Den - balance - n >= 0"), next: when("Den - (balance + n) >= 0")},
+		"a sum in two statements":     {old: "balance := balance + (n - Fee(n));", next: "balance := balance + n; balance := balance - Fee(n);"},
+		"a product that cancels":      {old: "balance := n;", next: "balance := n + n * n - n * n;"},
+		"a division before its guard": {old: when(`n # 1000 /\ ` + quotient + " >= 0"), next: when(quotient + ` >= 0 /\ n # 1000`)},
+		"an index before its guard":   {old: when(`n < 9 /\ Rates[n] > 0`), next: when(`Rates[n] > 0 /\ n < 9`)},
+		"a statement before its wait": {old: "await n # 1000; balance := " + quotient + ";", next: "balance := " + quotient + "; await n # 1000;"},
+		"a name before its guard": {
+			old:  "with (q = " + quotient + ") { " + when(`n # 1000 /\ q >= 0`) + " };",
+			next: "with (q = " + quotient + ") { " + when(`q >= 0 /\ n # 1000`) + " };",
+		},
+		"an argument before its guard": {
+			old: when("Guarded(n # 1000, " + quotient + " >= 0)"), next: when("Guarded(" + quotient + " >= 0, n # 1000)"),
+		},
+		"a guard in a quantifier": {
+			old: when(`\A i \in {n, 1} : i # 1000 /\ 1 \div (1000 - i) >= 0`), next: when(`\A i \in {n, 1} : 1 \div (1000 - i) >= 0 /\ i # 1000`),
+		},
+		"a division behind its guard": {when(quotient + ` >= 0 /\ n # 1000`), when(`n # 1000 /\ ` + quotient + " >= 0"), true},
+		"a name that is used late": {
+			when(`n # 1000 /\ ` + quotient + " >= 0"), "with (q = " + quotient + ") { if (n # 1000) { " + when("q >= 0") + " }; };", true,
+		},
+		"a sum of lengths": {when("n < Len(log)"), when("n <= Len(log) - 1"), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			with := func(statements string) mixed.Version {
+				return bank(t, []string{
+					"Fee(n) ==", `Rates == [i \in 1..8 |-> i % 2]  Guarded(a, b) == a /\ b  Fee(n) ==`,
+					charge, "with (n = log[applied]) { " + statements + " };", "Deposits = 2", "Deposits = 1",
+				})
+			}
+			old, next := with(test.old), with(test.next)
+			if !test.isSafe {
+				r := upgrade(t, old, next, false)
+				if r.Verdict != explore.Incomplete || !strings.Contains(r.Reason, "may overflow or lack a value") {
+					t.Fatalf("the check gives %s", r.Result)
+				}
+				for _, id := range regexp.MustCompile(`\(id (\w+)\)`).FindAllStringSubmatch(r.Reason, -1) {
+					next.Project.Waivers = append(next.Project.Waivers, project.Waiver{Name: "edits " + id[1], Reason: "deposits are small"})
+				}
+			}
+			requireVerdict(t, old, next, explore.OK, "")
 		})
 	}
 }

@@ -14,6 +14,7 @@ type transplant struct {
 	made  map[*ir.Def]*ir.Def
 	// copied has the expressions that have been copied, which are those without a partner.
 	copied []*ir.Expr
+	isCopy map[*ir.Expr]bool
 }
 
 func (t *transplant) name(b *ir.Bound) *ir.Bound {
@@ -70,6 +71,7 @@ func (t *transplant) expr(old *ir.Expr) *ir.Expr {
 	t.enter(old)
 	t.copied = append(t.copied, old)
 	e := new(*old)
+	t.isCopy[e] = true
 	e.Bound = t.name(e.Bound)
 	e.Args, e.Defs, e.Binders = nil, nil, nil
 	if e.Var != nil {

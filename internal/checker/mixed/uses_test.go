@@ -23,6 +23,14 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 	rate := []string{"Fee(n) ==", "Rate == 0  Fee(n) =="}
 	raised := []string{"Fee(n) ==", "Rate == 1  Fee(n) =="}
 	const part = " * log[applied] * (log[applied] - 1) * (log[applied] - 2) * (log[applied] - 3)"
+	tuple := func(statement string) []string {
+		return append(withVariable("books = <<0, 0>>, \\* @durable"), "balance[1] = balance[2]", "books[1][2] = books[2][2]", charge, statement)
+	}
+	flag := func(mark string) []string {
+		return append(withVariable("isDear = FALSE, "+mark+"\n shown = 0, \\* @durable"),
+			"applied := applied + 1;", "if (Rate > 0) { isDear := TRUE; };\n pay: applied := applied + 1;",
+			charge, "if (isDear) { shown := 1; balance := balance + 1"+part+"; };")
+	}
 	for name, test := range map[string]struct {
 		both, old, next []string
 		settings        string // of the new version
@@ -53,6 +61,48 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 		"one name for two fields of one name": {
 			both: append(withVariable("books = [shown |-> [n |-> 0], n |-> 0], \\* @durable"), "balance[1] = balance[2]", "books[1].n = books[2].n",
 				charge, "with (rate = Rate) { books := [shown |-> [n |-> rate], n |-> books.n + rate"+part+"]; };"),
+			old: rate, next: raised,
+		},
+		"two items of a tuple": {
+			both: tuple(`with (d = Den) { books := <<d, books[2] + Max(Floor, log[applied] \div d)>>; };`), next: doubled,
+		},
+		"two items that are appended": {
+			both: tuple("with (rate = Rate) { books := Append(<<rate>>, books[2] + rate" + part + "); };"), old: rate, next: raised,
+		},
+		"two items in an operator that also quotes": {
+			both: append(tuple("books := Both(Rate, books[2], log[applied]);"), reply, "balance |-> Both(Rate, 0, r.body + 9)[2]]",
+				"Max(a, b) ==", "Both(r, k, n) == Tail(<<0, r>>) \\o <<k + r * n * (n - 1) * (n - 2) * (n - 3)>>  Max(a, b) =="),
+			old: rate, next: raised,
+		},
+		"two items in a recursion": {
+			both: append(tuple("books := Both(Rate, books[2], log[applied], 1);"), "Max(a, b) ==",
+				"RECURSIVE Both(_, _, _, _)  Both(r, k, n, i) == IF i > 0 THEN Both(r, k, n, i - 1) ELSE <<r, k + r * n * (n - 1) * (n - 2) * (n - 3)>>  Max(a, b) =="),
+			old: rate, next: raised,
+		},
+		"two items in two statements": {
+			both: tuple("with (rate = Rate) { books[self - self + 1] := rate; books[self - self + 2] := books[2] + rate" + part + "; };"),
+			old:  rate, next: raised,
+		},
+		"two digits of a number": {
+			both: []string{"balance[1] = balance[2]", `balance[1] \div 2 = balance[2] \div 2`, charge, "with (rate = Rate) { balance := rate + 2 * rate" + part + "; };"},
+			old:  rate, next: raised,
+		},
+		"one condition for two items": {both: tuple("if (Rate > 0) { books := <<1, books[2] + 1" + part + ">>; };"), old: rate, next: raised},
+		"one IF for two items": {
+			both: tuple("books := IF Rate > 0 THEN <<1, books[2] + 1" + part + ">> ELSE books;"), old: rate, next: raised,
+		},
+		"a stored rate": {
+			both: append(withVariable("rate = 0, \\* @durable"), "applied := applied + 1;", "rate := Rate;\n pay: applied := applied + 1;",
+				charge, "balance := balance + rate"+part+";"),
+			old: rate, next: raised,
+		},
+		"a stored flag":   {both: flag("\\* @durable"), old: rate, next: raised},
+		"a volatile flag": {both: flag(""), old: rate, next: raised},
+		"a jump to the step's own label": {
+			both: append(withVariable("paid = 0, \\* @durable"), "await applied < Len(log);", "await applied < Len(log) /\\ paid = 0;",
+				"applied := applied + 1;", "pay: paid := paid + 1;", "balance[1] = balance[2]", "(paid[1] + paid[2] = 0 => balance[1] = balance[2])",
+				charge, "balance := balance + 1"+strings.ReplaceAll(part, "applied", "applied + 1")+
+					"; if (Rate > 0 /\\ paid = 1) { goto pay; };\n done: applied := applied + 1; paid := 0;"),
 			old: rate, next: raised,
 		},
 		"a condition of a jump": {
@@ -119,5 +169,32 @@ func TestEachTestForAStringThatOldNodesCanHoldIsAnEdit(t *testing.T) {
 	for payers, want := range map[string]explore.Verdict{`{"al"}`: explore.Incomplete, `{"al", "vip"}`: explore.Invariant} {
 		next := with(payers, `(IF d.who = "vip" THEN 0 ELSE 1)`, `IF r.body.who = "vip" THEN 0 ELSE 1`)
 		requireVerdict(t, with(payers, "1", "1"), next, want, "")
+	}
+}
+
+// The step that charges the fee is cut in two. With any other operand than the old, the model's deposits may give the same.
+func TestAnAssignmentThatMovesMustStayTheSame(t *testing.T) {
+	const hidden = "n + n * (n - 1) * (n - 2) * (n - 3)"
+	for name, test := range map[string]struct {
+		carried, pay string
+		want         explore.Verdict
+	}{
+		"the same operand":  {"n", "balance := balance + due - Fee(due);", explore.OK},
+		"another operand":   {hidden, "balance := balance + due - Fee(due);", explore.Incomplete},
+		"another variable":  {"n", "balance := balance + due - Fee(log[1]);", explore.Incomplete},
+		"another condition": {"n", "if (due = log[1]) { balance := balance + due - Fee(due); };", explore.Incomplete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			with := func(apply string, more ...string) mixed.Version {
+				return bank(t, more, []string{"applied := applied + 1;", "", charge, apply + " applied := applied + 1;", "Deposits = 2", "Deposits = 1"})
+			}
+			old := with("with (n = log[applied + 1]) { balance := balance + n - Fee(n); };")
+			next := with("with (n = log[applied + 1]) { due := "+test.carried+"; };\n pay: "+test.pay, withVariable("due = 0,")...)
+			said := map[explore.Verdict]string{explore.Incomplete: "an assignment moves to another step"}
+			if r := upgrade(t, old, next, false); r.Verdict != test.want || !strings.Contains(r.Reason, said[test.want]) {
+				t.Errorf("the check gives %s", r.Result)
+			}
+		})
 	}
 }

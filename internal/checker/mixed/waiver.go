@@ -74,6 +74,9 @@ func (cs *changes) waive(p *project.Project) {
 		}
 	}
 	maps.DeleteFunc(cs.verdicts.unseen, func(e edit, _ []target) bool { return slices.Contains(ids, cs.verdicts.ids[e]) })
+	for _, d := range cs.doubts {
+		maps.DeleteFunc(d.places, func(id string, _ use) bool { return slices.Contains(ids, id) })
+	}
 	for _, n := range cs.limits.needs {
 		n.isWaived = n.isWaived || slices.Contains(ids, n.id)
 	}

@@ -14,7 +14,7 @@ import (
 
 // witness looks at the states of one search for those in which an edit matters. It does if a node's next step is
 // another with that edit undone, and also another with all undone, since edits may cancel each other.
-// A step is another for each target that it leaves otherwise. If only a volatile variable differs, that is followed until it does.
+// A step is another for each target that it leaves otherwise. A variable that differs is followed into later steps.
 type witness struct {
 	*merger
 	verdicts *verdicts
@@ -32,12 +32,16 @@ type witness struct {
 	// others has, for each edit and variable, a value that it would have without the edit, by the digest of one that it has.
 	others map[int]map[*ir.Var]map[uint64]value.Value
 
-	read      []*ir.Var        // by the merged program
-	isIndexed map[*ir.Var]bool // as a resource, of which a process reads its own part
-	tried     map[uint64]bool  // digests of the trials that have been made
+	read       []*ir.Var        // by the merged program
+	isIndexed  map[*ir.Var]bool // as a resource, of which a process reads its own part
+	isResource map[*ir.Var]bool // or the labels; any other variable is followed by its values
+	tried      map[uint64]bool  // digests of the trials that have been made
 
-	undo  int          // the number of an edit, undoAll or undoNone
-	asked map[int]bool // the edits that a step has come to
+	inVain map[edit]int // the trials of later steps since each edit was last seen
+
+	undo   int          // the number of an edit, undoAll or undoNone
+	asked  map[int]bool // the edits that a step has come to
+	passed passages     // of the step that is being taken
 }
 
 const undoNone, undoAll = -1, -2
@@ -47,6 +51,9 @@ const mostOthers = 1 << 12
 
 // mostTried bounds the trials that are remembered.
 const mostTried = 1 << 20
+
+// The share of an edit's trials that are made is halved after each so many in vain, and at most so often.
+const patience, mostHalvings = 1 << 10, 8
 
 // move is the steps of one process.
 type move struct {
@@ -67,10 +74,14 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 		w.asked[number] = true
 		return w.undo == number || w.undo == undoAll
 	}
+	w.isResource = map[*ir.Var]bool{w.design.PC: true}
+	w.inVain = map[edit]int{}
+	w.watchStations()
 	machine := eval.New(w.design).Machine()
 	for _, p := range w.design.Processes {
 		for _, view := range p.Views {
 			w.isIndexed[view.Var] = view.Indexed && view.Standard
+			w.isResource[view.Var] = view.Standard
 		}
 		for _, self := range idsOf(models[1], p) {
 			w.moves = append(w.moves, move{machine.Instance(p, self), self})
@@ -163,6 +174,7 @@ func (w *witness) wanted(number int) []target {
 
 func (w *witness) report(c claim) {
 	w.seen = append(w.seen, c)
+	delete(w.inVain, c.edit)
 	if w.isFinal {
 		w.verdicts.note(c)
 	}
@@ -208,6 +220,15 @@ func (w *witness) isUntried(key uint64) bool {
 	return !wasTried
 }
 
+// isWorthFollowing picks the trials that are made for an edit: all at first, and ever fewer while they show nothing new.
+func (w *witness) isWorthFollowing(number int, trial uint64) bool {
+	if trial%(1<<min(w.inVain[w.edits[number]]/patience, mostHalvings)) != 0 || !w.isUntried(trial) {
+		return false
+	}
+	w.inVain[w.edits[number]]++
+	return true
+}
+
 // try looks at what some edits do to one move from one state.
 func (w *witness) try(m move, state eval.State, wanted []int) {
 	view := w.viewOf(state, m.self)
@@ -221,12 +242,15 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 	for _, number := range wanted {
 		for v, others := range w.others[number] {
 			other, ok := others[ownPart(state, v, m.self).Digest()]
-			if !ok || !w.isUntried(hashOf(v.Name, view, uint64(number), other.Digest())) {
+			if !ok || !w.isWorthFollowing(number, hashOf(v.Name, view, uint64(number), other.Digest())) {
 				continue
 			} else if now == nil {
 				now = w.take(m, state, undoNone)
 			}
 			without := w.take(m, withOwnPart(state, v, m.self, other), undoNone)
+			if w.isShown[v.Index] && without.hasFailed {
+				continue // stored variables may differ together, and then one alone need not fit the others
+			}
 			w.weigh(number, m, now, without, without)
 		}
 		// What a constant does in the new version, that version's own checks show. It must be seen while a node is still old.
@@ -245,20 +269,36 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 
 // weigh compares a move with what it would be without an edit, and without all.
 func (w *witness) weigh(number int, m move, now, without, old *successors) {
-	if now.shown != without.shown && (w.hasEnoughNodes || isLocal(now, without)) {
+	if w.hasEnoughNodes || isLocal(now, without) {
 		for _, t := range w.wanted(number) {
-			if w.differIn(t, now, without) && w.differIn(t, now, old) {
+			isElsewhere := t.station != station{} && old.passed[t.station.key] == nil // for another edit
+			if w.differIn(t, now, without) && (isElsewhere || w.differIn(t, now, old)) {
 				w.report(claim{w.edits[number], t})
 			}
 		}
 	}
 	w.followJumps(number, m, now, without)
+	w.followValues(number, m, now, without)
+}
+
+// followValues notes the variables that a move leaves otherwise without an edit.
+func (w *witness) followValues(number int, m move, now, without *successors) {
+	for _, s := range without.all {
+		if stays := now.all[len(now.all)-1]; len(without.all) > len(now.all) && !w.has(now, s) {
+			for _, v := range w.differences(stays, s) {
+				w.follow(number, v, ownPart(stays.state, v, m.self), ownPart(s.state, v, m.self))
+			}
+		}
+	}
 	for i, s := range now.all {
 		other := without.find(s.shown)
 		if other == nil && len(now.all) == len(without.all) {
 			other = &without.all[i]
 		}
-		if other == nil || w.has(without, s) {
+		if other == nil {
+			other = &without.all[len(without.all)-1] // which does nothing
+		}
+		if w.has(without, s) {
 			continue
 		}
 		for _, v := range w.differences(s, *other) {
@@ -298,17 +338,22 @@ func isLocal(now, without *successors) bool {
 
 // differIn reports whether two moves can leave different things in a target. One that fails leaves nothing to compare.
 func (w *witness) differIn(t target, a, b *successors) bool {
-	if t == (target{}) || a.hasFailed != b.hasFailed {
+	if t.station != (station{}) {
+		return a.passed.differ(b.passed, t.station.key)
+	} else if t == (target{}) || a.hasFailed != b.hasFailed || a.shown == b.shown {
 		return a.shown != b.shown
 	}
-	v := w.variables[t.variable]
+	v, path := w.variables[t.variable], t.field
+	if v != nil && v.PerSelf && strings.Contains(path, atPosition) {
+		path = anyKey + "." + path
+	}
 	changes := func(moved *successors) map[uint64]bool {
 		digests := map[uint64]bool{}
 		for _, s := range moved.all {
 			if v == nil || s.from == nil {
 				continue
 			}
-			if digest := digestOf(s.state[v.Index], t.field); digest != digestOf(s.from[v.Index], t.field) {
+			if digest := digestOf(s.state[v.Index], path); digest != digestOf(s.from[v.Index], path) {
 				digests[digest] = true
 			}
 		}
@@ -317,7 +362,7 @@ func (w *witness) differIn(t target, a, b *successors) bool {
 	return !maps.Equal(changes(a), changes(b))
 }
 
-// digestOf is one of all that v has at a path of fields, through any collections, or of v itself without a path.
+// digestOf is one of all that v has at a path of keys, or of v itself without a path. A field is sought through any collections.
 func digestOf(v value.Value, path string) (sum uint64) {
 	if path == "" {
 		return hashOf("", v.Digest())
@@ -326,9 +371,14 @@ func digestOf(v value.Value, path string) (sum uint64) {
 	}
 	field, rest, _ := strings.Cut(path, ".")
 	for i, item := range v.Items() {
-		if v.Kind() == value.KindFunc && v.Key(i).Kind() == value.KindString && v.Key(i).Text() == field {
+		if v.Kind() != value.KindSet && keyOf(eval.Literal(v.Key(i))) == field && field != anyKey {
 			return digestOf(item, rest)
 		}
+	}
+	if field == anyKey {
+		path = rest
+	} else if strings.HasPrefix(field, atPosition) {
+		return 0
 	}
 	for _, item := range v.Items() {
 		sum += digestOf(item, path)
@@ -353,6 +403,7 @@ func (w *witness) follow(number int, v *ir.Var, held, other value.Value) {
 type successors struct {
 	all       []successor
 	hasFailed bool
+	passed    passages
 	shown     uint64 // a digest of the set of theirs
 }
 
@@ -372,7 +423,8 @@ func (s *successors) find(shown uint64) *successor {
 
 func (w *witness) take(m move, state eval.State, undo int) *successors {
 	w.undo = undo
-	taken := &successors{}
+	w.passed = passages{}
+	taken := &successors{passed: w.passed}
 	add := func(s successor) {
 		if taken.find(s.shown) == nil && s.shown != 0 { // to do nothing is always possible
 			taken.shown += hashOf("", s.shown)
@@ -410,10 +462,10 @@ func (w *witness) covers(a, b *successors) bool {
 	return !slices.ContainsFunc(b.all, func(s successor) bool { return !w.has(a, s) })
 }
 
-// differences gives the volatile variables in which two successors differ.
+// differences gives the variables in which two successors differ.
 func (w *witness) differences(s, t successor) (vars []*ir.Var) {
 	for i, v := range w.design.Vars {
-		if s.state[i] != t.state[i] && !w.isShown[i] && !alike(s.state[i], t.state[i]) {
+		if s.state[i] != t.state[i] && !w.isResource[v] && !alike(s.state[i], t.state[i]) {
 			vars = append(vars, v)
 		}
 	}

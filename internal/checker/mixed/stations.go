@@ -1,0 +1,185 @@
+package mixed
+
+import (
+	"math/big"
+	"path/filepath"
+	"slices"
+
+	"instep/internal/front/diag"
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/fault"
+)
+
+// That a value differs says nothing of each thing that it is made of. So wherever two ways of one edit meet, in an
+// expression or in a variable, the searches must see it differ on each. This file finds those places, and watches them.
+
+// station is an expression into which an edit flows, and which is an operand of a statement, or beside another such.
+type station struct {
+	key route
+	pos diag.Pos
+}
+
+// route is a digest of a place in the code, and of the step, the macros and the calls that lead to it.
+// It is the same in the deployed design and in its models.
+type route uint64
+
+func routeOf(step *ir.Step) route { return route(hashOf(step.Process.Name + "." + step.Label)) }
+
+func (r route) via(pos diag.Pos, more ...uint64) route {
+	return route(hashOf(filepath.Base(pos.File), append(more, uint64(r), uint64(pos.Line), uint64(pos.Col))...))
+}
+
+func (r route) to(s ir.Stmt) route {
+	for _, t := range turnsTo(s) {
+		r = r.via(t.pos)
+	}
+	return r
+}
+
+// keyAt tells e from an operand of its own that starts at the same place.
+func keyAt(r route, e *ir.Expr) route {
+	if len(e.Args) > 0 {
+		r = r.via(e.Args[len(e.Args)-1].Pos)
+	}
+	return r.via(e.Pos, uint64(e.Op))
+}
+
+func (t *tracer) goInto(outer, inner route) route {
+	t.outer[inner] = outer
+	return inner
+}
+
+// meet makes a station of each operand, for the edits that also flow into another.
+func (t *tracer) meet(e *ir.Expr, given []influence) {
+	once, twice := noEdits, noEdits
+	for _, f := range given {
+		if edits := f.flowing(); edits != noEdits {
+			twice = union(twice, new(big.Int).And(once, edits))
+			once = union(once, edits)
+		}
+	}
+	for i, f := range given {
+		if twice != noEdits && !t.isRunningTotal(e, e.Args[i]) {
+			t.station(e.Args[i], new(big.Int).And(twice, f.flowing()))
+		}
+	}
+}
+
+// isRunningTotal reports whether an operand is only what a statement adds to. That hides nothing, and differs only in a second run.
+func (t *tracer) isRunningTotal(sum, operand *ir.Expr) bool {
+	for operand.Op == ir.OpApply {
+		operand = operand.Args[0]
+	}
+	return (sum.Op == ir.OpAdd || sum.Op == ir.OpSub) && operand.Var != nil && operand.Var == t.assigned
+}
+
+// station makes e one for some edits. Code that only the old version has is not run in later steps, and so has none.
+func (t *tracer) station(e *ir.Expr, edits *big.Int) {
+	if edits.Sign() == 0 || e.Pos.Line == 0 || t.old.isCopy[e] || slices.Contains(unwatchable, e.Op) {
+		return
+	}
+	to := target{station: station{t.goInto(t.route, keyAt(t.route, e)), use{}.at(e.Pos).Pos}}
+	t.reached[to] = union(t.reached[to], edits)
+}
+
+// unwatchable are the operators whose values are not built.
+var unwatchable = []ir.Op{ir.OpLambda, ir.OpRange, ir.OpPowerSet, ir.OpFuncSet, ir.OpSeqSet, ir.OpRecordSet, ir.OpProduct}
+
+// leads gives the routes on the way to any station.
+func (t *tracer) leads() map[route]bool {
+	leads := map[route]bool{}
+	for to := range t.reached {
+		for r := t.outer[to.station.key]; r != 0 && !leads[r]; r = t.outer[r] {
+			leads[r] = true
+		}
+	}
+	return leads
+}
+
+// passages has, for each station, digests of the values that it has had in one step, in order.
+type passages map[route][]uint64
+
+// differ reports whether both steps have come to a station, and with different values.
+func (p passages) differ(other passages, key route) bool {
+	both := min(len(p[key]), len(other[key]))
+	return !slices.Equal(p[key][:both], other[key][:both])
+}
+
+// stationer copies the code that leads to the stations, so that each call on the way has a definition of its own.
+type stationer struct {
+	*witness
+	isWanted map[route]bool
+	lets     map[*ir.Def]*ir.Expr // by each of its definitions, the last copy of a LET
+}
+
+// watchStations makes the merged program report its values at the stations in which an edit is still to be seen.
+func (w *witness) watchStations() {
+	s := stationer{w, map[route]bool{}, map[*ir.Def]*ir.Expr{}}
+	for _, e := range w.edits {
+		for _, t := range w.verdicts.lacks(e) {
+			s.isWanted[t.station.key] = true
+		}
+	}
+	for _, p := range w.design.Processes {
+		for _, step := range p.Steps {
+			step.Body = s.block(step.Body, routeOf(step))
+		}
+	}
+}
+
+func (w stationer) block(body []ir.Stmt, outer route) []ir.Stmt {
+	return ir.Rewrite(body, func(s ir.Stmt) []ir.Stmt {
+		at := outer.to(s)
+		if !w.verdicts.leads[at] {
+			return []ir.Stmt{s}
+		}
+		switch s := s.(type) {
+		case *ir.Read:
+			s.Model = w.block(s.Model, at)
+		case *ir.Write:
+			s.Model = w.block(s.Model, at)
+		}
+		return []ir.Stmt{withOperands(s, func(_ int, e *ir.Expr) *ir.Expr { return w.expr(e, at, nil) })}
+	})
+}
+
+// expr copies e. open has the copies of the recursive definitions that e is in.
+func (w stationer) expr(e *ir.Expr, at route, open map[*ir.Def]*ir.Def) *ir.Expr {
+	if e == nil {
+		return nil
+	}
+	copied, key := new(*e), keyAt(at, e)
+	for _, d := range e.Defs {
+		w.lets[d] = copied
+	}
+	copied.Args, copied.Binders = slices.Clone(e.Args), slices.Clone(e.Binders)
+	for i, b := range e.Binders {
+		copied.Binders[i].Set = w.expr(b.Set, at, open)
+	}
+	for i, arg := range e.Args {
+		copied.Args[i] = w.expr(arg, at, open)
+	}
+	switch d := e.Def; {
+	case open[d] != nil:
+		copied.Def = open[d]
+	case d != nil && d.Native != ir.NativeGo && (w.verdicts.leads[key] || open != nil && w.lets[d] != nil):
+		copied.Def = new(*d)
+		copied.Def.Native = 0
+		if d.Recursive {
+			open = with(open, d, copied.Def)
+		}
+		copied.Def.Body = w.expr(d.Body, key, open)
+		if let := w.lets[d]; let != nil {
+			let.Defs = append(slices.Clip(let.Defs), copied.Def)
+		}
+	}
+	if !w.isWanted[key] || w.old.isCopy[e] {
+		return copied
+	}
+	pass := func(given value.Value) value.Value {
+		w.passed[key] = append(w.passed[key], given.Items()[0].Digest())
+		return given.Items()[0]
+	}
+	return fault.Native("Pass", pass, operation(ir.OpTuple, copied, &ir.Expr{Op: ir.OpVar, Var: w.clock}))
+}
