@@ -10,7 +10,9 @@
 
 **Cost.** During a snapshot, such a command runs only as fast as its values can be sent, and the group's other writes wait behind it.
 
-**Left.** One command whose keys hold over 16 MiB still starts the snapshot again. That would need an entry's changes in several pieces.
+An independent tester (a model) then found that 200 `APPEND`s to one value of 200 KB, in one pipeline, kept a follower hollow for 30 s.
+`BytesChanged` counted the value for each command, so the entry cost 40 MB. It now goes by the entry's set of keys. `TestAnEntryCostsEachChangedValueOnce` failed before that.
+Eight such loads on real nodes did not stall the old design again, so only that test shows the fix.
 
-An independent tester (a model) then found that far less will do: 200 `APPEND`s to one value of 200 KB, in one pipeline, kept a follower hollow for 30 s in three runs of three.
-`BytesChanged` counts the value for each command, so the entry costs 40 MB. Costing it by its set of keys has not been tried. `TestAnEntryCostsEachChangedValueOnce` is expected to fail.
+**Left.** An entry whose different values hold over 16 MiB still starts the snapshot again. Its changes would need several pieces, and so a cursor within an entry, which older nodes could not follow.
+`TestASnapshotPassesAnEntryThatLeavesMoreThanAMessage` is expected to fail.

@@ -10,5 +10,5 @@ Found by an independent tester (a model), in [an earlier fix](bug-snapshot-passe
 
 **Cost.** A snapshot no longer waits for a full disk budget.
 
-**Checked less than before.** The wait now needs `Shortages`, which only `forget.cfg` sets, and that has neither `LullsHeal` nor `CommittedEntriesAreKept`. `transfer.cfg` has both, and its `Pressures` used to allow the wait.
+The wait needs `Shortages` in a model. `transfer.cfg` has them, with `LullsHeal` and `CommittedEntriesAreKept`, and catches the plant `snapshot-that-waited-never-goes-on`.
 An independent tester (a model) saw this by reading.

@@ -15,4 +15,8 @@ The random walks of `forget.cfg` missed the plant that ignores the level, which 
 
 **Cost.** Such a group remembers less than 8 MiB, so a late retry may get `ERR ticket too old`. Writes get `OOM` for about 2 s before each halving.
 
-**Not checked.** No property requires full memory before ids are forgotten. An independent tester (a model) found that `pressure >= 0` in `IsCramped` passes `shed.cfg` and `forget.cfg`.
+An independent tester (a model) found that no property required full memory. `IdsAreShedOnlyInNeed` now does, with the plant `ids-are-shed-with-memory-to-spare`.
+
+A full disk sheds ids too, since it sets the same gauge. That cannot apply a `ONCE` twice: a forgotten id's ticket is before the cut, whatever the reason, and the models let the gauge say anything.
+
+With a budget of twelve pressures, `forget.cfg` spent them before there were ids. It needed 360 walks to shed any, and after an unrelated edit 960 did not. With no budget, its 120 walks did from each of three seeds.

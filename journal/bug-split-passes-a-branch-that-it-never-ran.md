@@ -12,11 +12,19 @@ condition that leads to a split. Only comparisons that reached a hard case count
 
 **Test.** `TestCodeThatNoComparisonRanDoesNotPass`. Both of the tester's designs now exit with 3, and name the place.
 
-**What is left.**
-- The store's comparisons leave out 160 ways and what lies behind them, and already have up to 4.3 million states. It waives `splits: all branches`, and `split` prints the count.
-  Its `reclaim.cfg` now has the deployed `RealSlots`. More comparisons for the store were not tried.
-- A way counts once it has run. A fault that needs two ways together, or a number beyond the bounds that no branch tests, can still hide.
+**The store.** Its three comparisons left out 160 ways, and about 95 behind those, so it first had a waiver of all branches. That waiver no longer exists.
+Seven more configurations run *tours*: short scripts of one feature each, in which a crash ends the script and leads to an election and a read. So the states grow with the script's length, not with its square.
+They run all but three ways, and [refused the store twice](bug-unknown-shows-an-unflushed-write.md).
 
-**Cost.** The store's `split` took 132 s of CPU before and 141 s after, one run each on a busy machine. A design whose splits passed may need wider bounds.
+A waiver names one way and a digest of its code, and a waiver for the checks no longer counts. `TestAWaiverLapsesWhenItsCodeChanges` and
+`TestUnsafeSplitsOfTheStoresOtherBranchesAreRefused` show both halves.
 
-`TestTheStoresSplitsAreJudgedOnAllItsBranches` is expected to fail while the store has that waiver.
+**What failed.**
+- With commits urgent, the unsplit model could not let a timer fire before one, and right histories were refused. A budget of two timeouts did the same. The lone tours have few urgent steps, and no such budget.
+- The checks' plots, used as tours, had 700,000 unsplit states and more, because that model may leave each close and reply unread. A tour now goes on only once its ports are empty.
+- A static rule for code that cannot affect a split was dropped unbuilt: nearly every branch of the store writes what a reply later reads.
+
+**What is left.** A way counts once it has run in a configuration that reached some hard case. A fault that needs two ways together, or a number beyond the bounds that no branch tests, can still hide.
+Most tours are too large for the client that may do anything, and the output says so.
+
+**Cost.** The store's `split` took 194 s of CPU without the tours and 454 s with them, one run each on a busy machine. A design whose splits passed may need wider bounds.

@@ -45,16 +45,14 @@ LeftBy(t, c) ==
          [] OTHER -> Written(c)
 LeftByEntry(t, e) == UNION {LeftBy(t, Command(e, i)) : i \in 1..Count(e)}
 
-RECURSIVE BytesChanged(_, _, _, _)
-BytesChanged(t, e, lo, hi) ==
-    IF lo = hi THEN IF Carries(Command(e, lo)) THEN 0 ELSE BytesWritten(t, Command(e, lo))
-    ELSE BytesChanged(t, e, lo, (lo + hi) \div 2) + BytesChanged(t, e, (lo + hi) \div 2 + 1, hi)
+(* A piece has each value once, however many of the entry's commands write it. *)
+BytesChanged(t, e) == BytesUnder(t, UNION {Written(Command(e, i)) : i \in {j \in 1..Count(e) : ~Carries(Command(e, j))}})
 
 (* The bytes that it takes to send the entries lo..hi, or the values that they have left in table t. *)
 RECURSIVE Cost(_, _, _, _)
 Cost(log, t, lo, hi) ==
     IF lo > hi THEN 0
-    ELSE IF lo = hi THEN LET e == LogAt(log, lo) IN Max(EntryWeight(e), BytesChanged(t, e, 1, Count(e)))
+    ELSE IF lo = hi THEN LET e == LogAt(log, lo) IN Max(EntryWeight(e), BytesChanged(t, e))
     ELSE Cost(log, t, lo, (lo + hi) \div 2) + Cost(log, t, (lo + hi) \div 2 + 1, hi)
 
 (* What the entries lo..hi take beyond their own weight. *)

@@ -1,7 +1,7 @@
 ---------------------------- MODULE Environment -----------------------------
 (* Only for the model: the steps of the clients, the network, time and the   *)
 (* operator. kv.tla declares their variables, and the processes that call them. *)
-EXTENDS Workload, Plots, Lulls
+EXTENDS Workload, Tours, Lulls
 
 (* How an old message may come again. A refusal promises nothing, and a vote for another boot must be ignored. *)
 Variants(m) ==
@@ -98,8 +98,20 @@ Variants(m) ==
     macro NextScene() {
         await Len(plot) > 1 /\ electionTimer = 0 /\ AllAsked;
         await Head(plot).calm => Calm;
-        faultsBefore := FaultsSoFar;
+        await Touring => MayTourOn;
         plot := Tail(plot);
+        BeginScene();
+    }
+
+    macro EndTour() {
+        await TourIsOver;
+        with (n \in Restarted) { plot := <<TourEnding(Head(plot), n)>>; };
+        script := [c \in ClientIds |-> SubSeq(script[c], 1, Issued(c))];
+        BeginScene();
+    }
+
+    macro BeginScene() {
+        faultsBefore := FaultsSoFar;
         with (s = Head(plot)) {
             apart := s.apart;
             if (s.deaf # {}) {
@@ -111,7 +123,18 @@ Variants(m) ==
             detector[1] := s.suspicions;
             settleTimer := s.elections;
             script := [c \in ClientIds |-> script[c] \o s.asks[c - 100]];
+            if (Touring) { Grant(s); };
         };
+    }
+
+    macro Grant(stop) {
+        detector := [n \in Node |-> IF n \in stop.suspects THEN Replicas - 1 ELSE 0];
+        spareDetector := [n \in Node |-> IF n \in stop.spares THEN 1 ELSE 0];
+        patienceTimer := stop.patience;
+        memoryGauge := stop.pressures;
+        reserveGauge := stop.shortages;
+        idleTimer := stop.rests;
+        overlapTimer := stop.overlaps;
     }
 
     macro Elect() {
@@ -156,6 +179,15 @@ Variants(m) ==
             ordered := Append(ordered, op);
             operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);
         };
+    }
+
+    macro GiveTourOrder() {
+        await Touring /\ Head(plot).orders # <<>>;
+        with (o = Head(Head(plot).orders)) {
+            ordered := Append(ordered, o.body.op);
+            operator[o.to] := PortSend(operator[o.to], Len(ordered), 0, o.body);
+        };
+        plot[1].orders := Tail(plot[1].orders);
     }
 }
 *)

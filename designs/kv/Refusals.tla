@@ -19,6 +19,15 @@ RefusalWaits(later, writes) ==
         if (r.conn \in DOMAIN conns) { conns[r.conn] := Barred; };
     }
 
+    \* This answer shows that a write is in the log. Other nodes could still elect a leader that lacks it, unless they are
+    \* too few. Then only a crash could undo the write, so the answer waits for the flush.
+    macro Abandon(q) {
+        with (answer = IF IsRead(q.cmd) THEN Interrupted ELSE Unknown) {
+            if (Majority < Replicas) { Respond(q, answer); }
+            else { port[self] := [conn |-> q.conn, seq |-> q.seq, body |-> answer]; };
+        };
+    }
+
     macro Stall() {
         await serving /\ ~resting;
         await Expired(patience);
@@ -28,9 +37,7 @@ RefusalWaits(later, writes) ==
     \* A client resends a redirected read, so one with a write behind it gets a plain error.
     macro DropFirst(queue) {
         with (q = Head(queue)) {
-            if (q.conn \in DOMAIN conns /\ conns[q.conn] > q.index) {
-                Respond(q, IF IsRead(q.cmd) THEN Interrupted ELSE Unknown);
-            } else { Redirect(q); };
+            if (q.conn \in DOMAIN conns /\ conns[q.conn] > q.index) { Abandon(q); } else { Redirect(q); };
         };
         queue := Tail(queue);
     }
@@ -44,7 +51,7 @@ RefusalWaits(later, writes) ==
     macro DropEntry(isLost) {
         for (i \in 1..WaitingFor(writes, Head(writes).index)) {
             with (q = Head(writes)) {
-                if (isLost) { Redirect(q); } else { Respond(q, IF IsRead(q.cmd) THEN Interrupted ELSE Unknown); };
+                if (isLost) { Redirect(q); } else { Abandon(q); };
             };
             writes := Tail(writes);
         };

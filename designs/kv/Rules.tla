@@ -9,7 +9,7 @@ CONSTANTS Node, EraTerms, Tags
 VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
           term, log, baseTerm, blank, sent, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
           leader, named, due, pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes,
-          table, backup, saved, added, holding
+          table, backup, saved, added, holding, cramped, onceBytes, beatTimer
 
 IsMajority(nodes) == 2 * Cardinality(nodes) > Cardinality(Node)
 
@@ -266,6 +266,14 @@ FullMemoryRefuses ==
                     logged == UNION {Queued(CommandsOf(LogAt(log'[n], i))) : i \in LogLast(log[n]) + 1..LogLast(log'[n])}
                 IN IF full THEN Runs(n) => \A c \in logged : c.op = "del" \/ c.id # "" ELSE ~refused \/ IsDisabled(r.body, 0) \/ Strays(r.body)
       ]_<<clients, crowded>>
+
+(* A leader has ids forgotten early only if its last beat found some node's memory full, and the ids larger than the table. *)
+IdsAreShedOnlyInNeed ==
+    [][\A n \in Node : Leads(n) =>
+        /\ (cramped'[n] > cramped[n] \/ (cramped'[n] > 0 /\ beatTimer' < beatTimer /\ round'[n] > round[n])) =>
+            (pressure[n] = MemoryFull \/ crowded[n] # {}) /\ onceBytes[n] > Size(table[n])
+        /\ \A i \in LogLast(log[n]) + 1..LogLast(log'[n]) :
+            LET c == LogAt(log'[n], i).cmd IN (c.op = "join" /\ c.key # "") => cramped[n] > 0 /\ cramped'[n] = 0]_<<cramped, log, round>>
 
 (********************************** Backups **********************************)
 

@@ -2,8 +2,8 @@
 (* The choices for the .cfg files that depend on the state, and the goals.   *)
 EXTENDS Workload
 
-CONSTANTS Replicas, Node, Majority, Leaders, EraTerms, Tags, IsForeign(_, _)
-VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
+CONSTANTS Shortages, Replicas, Node, Majority, Leaders, EraStart(_, _), IsForeign(_, _)
+VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer, reserveGauge,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
           term, log, baseTerm, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
           ordered, draining, holding, laggards, relayed, skips
@@ -64,8 +64,6 @@ MostlyBlank(nodes) == [n \in nodes |-> [state |-> IF n = 1 THEN "founded" ELSE "
 FirstOrder(i) == i = 1
 TwoOrders(i) == i <= 2
 
-(* The term that the i-th `trust` gives, if it knows of the order `parent`. *)
-EraStart(i, parent) == ((i * Tags + 2 * parent) * Tags + 2 * i) * EraTerms
 LastOrNone(i) == {0, i - 1}
 AfterEachFault(i) == i <= FaultsSoFar /\ \E n \in Node : ~sure[n]
 
@@ -157,6 +155,24 @@ Calm ==
 PlottedFaults(n) == Stormy /\ n \in Head(plot).fails /\ FaultsSoFar = faultsBefore
 PlottedCandidates == Stormy => \A n \in Node : role[n] = "hopeful" => n \in Head(plot).runs
 
+(*********************************** Tours ***********************************)
+
+Issued(c) == issued[c]
+Restarted == {n \in Node : boots[n].state \notin {"founded", "blank"}}
+TourIsOver == Touring /\ FaultsSoFar > faultsBefore /\ Head(plot).fails = {}
+MayTourOn ==
+    /\ ~TourIsOver /\ Head(plot).orders = <<>>
+    /\ \A n \in Node : operator[n].requests = {} /\ clients[n].replies = {} /\ clients[n].closed = {}
+TourFaults(n) == n \in Head(plot).exposed \cup Head(plot).fails /\ FaultsSoFar = faultsBefore
+TourTargets == IF Head(plot).asked = 0 THEN Serving \ apart ELSE {Head(plot).asked}
+TourPipeline == Head(plot).pipeline
+OnTour == Prompt \cup {"EndTour"}
+TidyTour == Tidy \cup {"EndTour"}
+TourHangUps == Head(plot).hangUps
+TourSweeps == Head(plot).sweeps
+(* Where a timer may fire during a flush, the unsplit model must be able to dawdle as long. *)
+Dawdling == {"start", "Stand", "Lead", "Forget", "Obey", "Close", "Collect", "Broken", "EndTour"}
+
 (*********************************** Goals ***********************************)
 
 Crashed == FaultsSoFar > 0
@@ -164,6 +180,8 @@ Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"
 Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]) > 0
 (* A step that completes a snapshot of several pieces. *)
 Installed == \E n \in Node : cursor[n].i > 0 /\ applied'[n] > applied[n]
+(* One that had to wait for room. *)
+InstalledAfterAWait == Installed /\ reserveGauge < Shortages
 (* A step in which a node gives up entries that it had applied. *)
 GaveUpHistory == \E n \in Node : applied[n] > 1 /\ applied'[n] < 0 /\ LogLast(log'[n]) = 0 /\ role'[n] = "follower"
 (* A step that learns of a level and of a restore together. *)

@@ -34,6 +34,7 @@ Now == 0             \* in a walk, the number of its step
 Storm(copies) == [copies |-> copies, lull |-> 0, beats |-> 0, timeouts |-> 0, since |-> 0]
 Weathers == {Storm({})}
 Plots == {<<>>}
+Touring == FALSE     \* whether those are tours; see Tours.tla
 
 ClientIds == 101..100 + Clients
 
@@ -137,6 +138,14 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "added"  -> AddedWrites
          [] kind = "begin"  -> EveryBeginning
          [] kind = "any"    -> EveryRead \cup EveryWrite \cup LongerWrites
+         [] kind = "stray pay" -> {[Request("del", <<"k", "far">>) EXCEPT !.id = "101"]}  \* the first client's id
+         [] kind = "each op" -> Each({"set", "incrby", "del", "mset", "no such op"}, {<<"k", "1">>})
+         [] kind = "large"  -> {Request("set", <<"k", mark \o Large>>)}
+         [] kind = "unknown" -> {Request("no such op", <<"k">>)}
+         [] kind = "late once" -> {[Request("set", <<"k", mark>>) EXCEPT !.id = mark, !.ticket = 9]}
+         [] kind = "hold"   -> {Request("backupHold", <<"">>)}
+         [] kind = "release" -> {Request("backupRelease", <<"">>)}
+         [] kind = "page"   -> {Request("backup", <<"", "0">>), Request("backup", <<"", "9">>)}
          [] kind = "any once" -> Once(EveryWrite)
 
 (********************************** Replies **********************************)

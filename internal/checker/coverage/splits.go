@@ -2,6 +2,7 @@ package coverage
 
 import (
 	"slices"
+	"strings"
 
 	"instep/internal/checker/compiled"
 	"instep/internal/front/diag"
@@ -15,10 +16,6 @@ import (
 
 // splitsPrefix begins the name of a waiver that is for the judging of splits alone.
 const splitsPrefix = "splits: "
-
-// AllBranches names the waiver for a design that is too large to have all its branches compared.
-// It does not cover a constant condition that has another value than the deployed one.
-const AllBranches = splitsPrefix + "all branches"
 
 // outcome is a condition with one of its values.
 type outcome struct {
@@ -40,8 +37,14 @@ type Ways struct {
 	isSplit      func(ir.Stmt) bool
 	constants    conditions
 	lets         map[*ir.Bound]*ir.Expr
-	followed     map[followed]bool
 	alternatives map[outcome]bool
+	code         map[event]code
+	steps        map[string][]*ir.Step // by label
+	all          []ir.Stmt
+
+	// The condition that is being followed, with what it leads to.
+	guard    code
+	followed map[followed]bool
 }
 
 // followed is a condition whose alternatives for one value have been noted.
@@ -54,11 +57,13 @@ type followed struct {
 func WaysOf(d *ir.Design, settings project.Settings, isSplit func(ir.Stmt) bool) *Ways {
 	w := &Ways{
 		settings: settings, isSplit: isSplit, constants: conditionsOf(d),
-		lets: map[*ir.Bound]*ir.Expr{}, followed: map[followed]bool{}, alternatives: map[outcome]bool{},
+		lets: map[*ir.Bound]*ir.Expr{}, alternatives: map[outcome]bool{}, code: map[event]code{}, steps: map[string][]*ir.Step{},
 	}
 	for _, p := range compiled.Processes(d, settings) {
 		for _, step := range p.Steps {
 			w.findGuards(step.Body)
+			w.noteBranches(step)
+			w.all = append(w.all, step.Body...)
 		}
 	}
 	return w
@@ -102,17 +107,23 @@ func (w *Ways) findGuards(body []ir.Stmt) (hasSplit bool) {
 			}
 			hasSplit = true
 			if s, ok := s.(*ir.If); ok {
-				w.follow(s.Cond, block == &s.Then)
+				w.followGuard(s.Cond, block == &s.Then, *block)
 			}
 		}
 		hasSplit = hasSplit || w.isSplit(s)
 	}
 	for _, s := range body {
 		if s, ok := s.(*ir.Await); ok && hasSplit {
-			w.follow(s.Cond, true)
+			w.followGuard(s.Cond, true, body)
 		}
 	}
 	return hasSplit
+}
+
+func (w *Ways) followGuard(cond *ir.Expr, holds bool, body []ir.Stmt) {
+	w.guard = code{conditions: []*ir.Expr{cond}, body: body}
+	w.followed = map[followed]bool{}
+	w.follow(cond, holds)
 }
 
 // follow notes each operand that is enough to give a condition a value.
@@ -148,6 +159,7 @@ func (w *Ways) followOperands(e *ir.Expr, holds bool) {
 		has, isConstant := w.constants.decide(arg)
 		if holds != (e.Op == ir.OpAnd) && (!isConstant || has == wanted) {
 			w.alternatives[outcomeOf(arg, wanted)] = true
+			w.note(event{outcome: outcomeOf(arg, wanted)}, w.guard)
 		}
 		if isConstant && (has != isNegated) != (e.Op == ir.OpAnd) {
 			return // the other operands are never evaluated
@@ -196,62 +208,80 @@ func (w *Ways) Probe(d *ir.Design, config string) *Probes {
 	return p
 }
 
-// Unrun gives the ways that no comparison took and no waiver names, and counts those that only AllBranches waives.
+// unrun is a way that no comparison took.
+type unrun struct {
+	pos  diag.Pos
+	name string
+	code code
+}
+
+// Unrun gives the ways that no comparison took, but for those that are waived with their present code, which it counts.
 // design is the one that the ways were found in, and is used up.
 func (w *Ways) Unrun(design *ir.Design, comparisons []Evidence) (holes []Hole, waived int, err error) {
-	source, err := compiled.SourceOf(design)
-	if err != nil {
-		return nil, 0, err
-	}
 	happened := map[event]bool{}
 	for _, c := range comparisons {
 		for _, e := range c.happened() {
 			happened[e] = true
 		}
 	}
-	isWaived := func(name string) bool {
-		return slices.ContainsFunc(w.settings.Waivers, func(w project.Waiver) bool { return w.Name == name })
-	}
+	missed, inputs, err := w.missed(design, happened)
 	seen := map[string]bool{}
-	miss := func(pos diag.Pos, name string, isConstant bool) {
+	for _, way := range missed {
+		prefix := splitsPrefix + way.name + " #"
+		name := prefix + w.digest(way.code, happened, inputs)
+		message := "this never happened where the splits were judged: " + way.name
 		switch {
-		case seen[name] || isWaived(name) || isWaived(splitsPrefix+name):
-		case !isConstant && isWaived(AllBranches):
+		case seen[name]:
+		case slices.ContainsFunc(w.settings.Waivers, func(w project.Waiver) bool { return w.Name == name }):
 			waived++
 		default:
-			holes = append(holes, newHole(pos, splitsPrefix+name, "this never happened where the splits were judged: "+name,
+			if slices.ContainsFunc(w.settings.Waivers, func(w project.Waiver) bool { return strings.HasPrefix(w.Name, prefix) }) {
+				message += "; its code has changed since it was waived"
+			}
+			holes = append(holes, newHole(way.pos, name, message,
 				"let it happen in a configuration under split_configs that also reaches the hard case of a split"))
 		}
 		seen[name] = true
 	}
-	enter := func(b compiled.Branch, idle, isConstant bool) bool {
+	slices.SortFunc(holes, Hole.compare)
+	return holes, waived, err
+}
+
+// missed lists the ways that did not happen, but not those behind them, and the names that the rest of the code uses.
+func (w *Ways) missed(design *ir.Design, happened map[event]bool) (missed []unrun, inputs map[*ir.Bound]bool, err error) {
+	source, err := compiled.SourceOf(design)
+	if err != nil {
+		return nil, nil, err
+	}
+	enter := func(b compiled.Branch, idle bool) (bool, *ir.Expr) {
 		name, written := nameOf(source, b)
 		if !written || idle || slices.Contains(design.Tried, b.Pos) || happened[branchEvent(b)] {
-			return true
+			return true, nil
 		}
-		miss(b.Pos, name, isConstant)
-		return false
+		missed = append(missed, unrun{b.Pos, name, w.code[branchEvent(b)]})
+		return false, nil
 	}
-	require := func(e *ir.Expr, o outcome) {
+	require := func(e *ir.Expr, o outcome, c code) {
 		if at, written := source.Exprs[e.Pos]; written && !happened[event{outcome: o}] {
-			miss(e.Pos, at.Name(compiled.Brief(at.Syntax.String())+" is "+value.Bool(o.holds).String()), o.isConstant)
+			missed = append(missed, unrun{e.Pos, at.Name(compiled.Brief(at.Syntax.String()) + " is " + value.Bool(o.holds).String()), c})
 		}
 	}
+	inputs = map[*ir.Bound]bool{}
 	compiled.Rewriter{
-		Enter: func(b compiled.Branch, idle bool) (bool, *ir.Expr) { return enter(b, idle, false), nil },
+		Enter: enter,
 		Expr: func(e *ir.Expr) *ir.Expr {
-			w.eachAlternative(e, func(operand **ir.Expr, o outcome) { require(*operand, o) })
+			inputs[e.Bound] = true
+			w.eachAlternative(e, func(operand **ir.Expr, o outcome) { require(*operand, o, w.code[event{outcome: o}]) })
 			return e
 		},
 		Constant: func(e *ir.Expr) {
 			for _, b := range constantArms(design, e) {
-				enter(b, false, true)
+				enter(b, false)
 			}
 			if ev, ok := w.constants.event(e); ok && e.Op != ir.OpBool {
-				require(e, ev.outcome)
+				require(e, ev.outcome, code{body: w.all}) // its value may matter anywhere
 			}
 		},
 	}.Rewrite(design, w.settings)
-	slices.SortFunc(holes, Hole.compare)
-	return holes, waived, nil
+	return missed, inputs, nil
 }

@@ -3,7 +3,6 @@ package split
 import (
 	"slices"
 
-	"instep/internal/checker/coverage"
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/model/fault"
@@ -24,7 +23,7 @@ func (j *judge) isSplit(s ir.Stmt) bool {
 func (j *judge) requireBranches(d *ir.Design) error {
 	unrun, waived, err := j.ways.Unrun(d, j.evidence)
 	if waived > 0 {
-		j.Notes = append(j.Notes, "not compared, by the waiver "+coverage.AllBranches+": "+diag.Count(waived, "way")+" through the compiled code, and what lies behind")
+		j.Notes = append(j.Notes, "waived, and so not compared: "+diag.Count(waived, "way")+" through the compiled code")
 	}
 	if len(unrun) > 0 {
 		j.Unrun = unrun

@@ -3,6 +3,7 @@ package split
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,10 +33,17 @@ func guarded(t *testing.T, condition, settings string, edits ...edit) *project.P
 	return variant(t, p.Dir)
 }
 
+const isNew = `r.conn \notin adders`
+
+func waive(name string) string { return "[[waive]]\nname = '" + name + "'\nreason = 'a test'\n" }
+
+// far adds a branch that the bounds do not reach.
+func far(body string) edit {
+	return edit{"count := count + 1;", "count := count + 1; with (far = count > 9, next = count + 2) { if (far) { " + body + " }; };"}
+}
+
 func TestCodeThatNoComparisonRanDoesNotPass(t *testing.T) {
 	t.Parallel()
-	const isNew = `r.conn \notin adders`
-	waive := func(name string) string { return "[[waive]]\nname = '" + name + "'\nreason = 'a test'\n" }
 	for _, c := range []struct {
 		name, condition, settings string
 		edits                     []edit
@@ -47,17 +55,50 @@ func TestCodeThatNoComparisonRanDoesNotPass(t *testing.T) {
 		{"an operand beyond the bounds", isNew + ` \/ count > 9`, "", nil, Incomplete, "count > 9 is TRUE"},
 		{"a negated one", `~(r.conn \in adders /\ count < 9)`, "", nil, Incomplete, "count < 9 is FALSE"},
 		{"one in an operator", "May(" + isNew + ", count)", "", nil, Incomplete, "n > 9 is TRUE"},
-		{"a branch far from the split", isNew, "", []edit{{"count := count + 1;", "count := count + 1; if (count > 9) { looks := 0; };"}}, Incomplete, "count > 9"},
+		{"a branch far from the split", isNew, "", []edit{far("looks := 0;")}, Incomplete, "if far"},
 		{"a branch that ran with no fault", isNew + ` \/ (Fast /\ r.conn < 0)`, `split_configs = ["counter.cfg", "calm.cfg"]`, nil, Incomplete, "Fast is TRUE"},
 		{"the deployed value is judged", `Fast \/ ` + isNew, `split_configs = ["counter.cfg", "fast.cfg"]`, nil, Refuse, ""},
 		{"a safe one passes with it", `Fast /\ ` + isNew, `split_configs = ["fast.cfg"]`, nil, Pass, ""},
-		{"a waiver", isNew + ` \/ count > 9`, waive("splits: serve: count > 9 is TRUE"), nil, Pass, ""},
-		{"the waiver of all branches spares no constant", `Fast \/ ` + isNew, waive("splits: all branches"), nil, Incomplete, "Fast is TRUE"},
+		{"a waiver of all branches", isNew + ` \/ count > 9`, waive("splits: all branches"), nil, Incomplete, "count > 9 is TRUE"},
+		{"a waiver of no particular code", isNew + ` \/ count > 9`, waive("splits: serve: count > 9 is TRUE"), nil, Incomplete, "count > 9 is TRUE"},
+		{"a waiver for the checks", isNew, waive("serve: if far"), []edit{far("looks := 0;")}, Incomplete, "if far"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			r := judged(t, guarded(t, c.condition, c.settings, c.edits...), small)
 			if r.Verdict != c.want || c.unrun != "" && !strings.Contains(r.Err().Error(), c.unrun) {
+				t.Fatalf("got\n%s", r)
+			}
+		})
+	}
+}
+
+func TestAWaiverLapsesWhenItsCodeChanges(t *testing.T) {
+	t.Parallel()
+	const condition = isNew + ` \/ count > 8`
+	edits := []edit{far("looks := Twice(next);"), {"CONSTANT Fast\n", "CONSTANT Fast\nTwice(n) == 2 * n\n"}}
+	var waivers string
+	for _, h := range judged(t, guarded(t, condition, "", edits...), small).Unrun {
+		waivers += waive(h.Name)
+	}
+	for _, c := range []struct {
+		name   string
+		change edit
+		lapsed string
+	}{
+		{"a line that moves it", edit{"CONSTANT Fast\n", "CONSTANT Fast\n\n"}, ""},
+		{"code elsewhere", edit{"copy := count;", "copy := count + 0;"}, ""},
+		{"its body", edit{"looks := Twice(next);", "looks := Twice(next); adders := {};"}, "if far"},
+		{"an operator that it calls", edit{"2 * n", "3 * n"}, "if far"},
+		{"a name that only it uses", edit{"next = count + 2", "next = count + 3"}, "if far"},
+		{"a name in its condition", edit{"far = count > 9", "far = count > 7"}, "if far"},
+		{"what an alternative leads to", edit{"Reply(r, Flushed(count))", "Reply(r, Flushed(count) + 0)"}, "count > 8 is TRUE"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := judged(t, guarded(t, condition, waivers, append(slices.Clip(edits), c.change)...), small)
+			if c.lapsed == "" && r.Verdict != Pass ||
+				c.lapsed != "" && (len(r.Unrun) != 1 || !strings.Contains(r.Err().Error(), c.lapsed+"; its code has changed")) {
 				t.Fatalf("got\n%s", r)
 			}
 		})

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +36,26 @@ func TestUnsafeSplitsOfTheStoreAreRefused(t *testing.T) {
 			}
 			r.Trace = nil
 			t.Logf("\n%s", r)
+		})
+	}
+}
+
+// Only a tour runs the code that each of these changes.
+func TestUnsafeSplitsOfTheStoresOtherBranchesAreRefused(t *testing.T) {
+	t.Parallel()
+	for name, e := range map[string]edit{
+		"unknown leaves a sole node ahead of its flush": {"if (Majority < Replicas) { Respond(q, answer); }", "if (TRUE) { Respond(q, answer); }"},
+		"a denied id shows an unflushed attempt":        {"Unknown, Max(behind, LogLast(log))", "Unknown, behind"},
+		"a backup begins from a stale view": {
+			"Respond(q, OldPage(table, saved,", "Respond(q, OldPage(Flushed(table), saved,",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := variant(t, store, e)
+			if r := judged(t, p, Options{Workers: 2, Configs: []string{filepath.Join(p.Dir, "tour-lone.cfg")}}); r.Verdict != Refuse {
+				t.Fatalf("got\n%s", r)
+			}
 		})
 	}
 }

@@ -159,6 +159,24 @@ var assorted = []Plant{
 		Config: "shed.cfg",
 	},
 	{
+		Name:   "ids-are-shed-with-memory-to-spare",
+		Edits:  []Edit{{`== (pressure = MemoryFull \/ crowded # {}) /\ onceBytes`, "== onceBytes"}},
+		Config: "shed.cfg",
+	},
+	{
+		Name:   "higher-era-is-entered-after-a-lost-disk",
+		Edits:  []Edit{{"if (IsForeign(m.term, term)) { skip; }", "if (FALSE) { skip; }"}},
+		Config: "unrelated.cfg",
+	},
+	{
+		Name: "snapshot-that-waited-never-goes-on",
+		Edits: []Edit{
+			{"(reserve = MemoryFull) { TakeChanges(m); }", "(reserve = MemoryFull) { TakeChanges(m); grace := -1; }"},
+			{"{ AskForPiece(m); }\n            else { Ack(m, FALSE, commit); };", "{ if (grace >= 0) { AskForPiece(m); }; } else { Ack(m, FALSE, commit); };"},
+		},
+		Config: "transfer.cfg",
+	},
+	{
 		Name:   "shed-ids-leave-their-tickets-good",
 		Edits:  []Edit{{"{ ForgetOldest(); }; };", "{ replies := Remove(replies, LogAt(ids, i)); }; };"}},
 		Config: "shed.cfg",

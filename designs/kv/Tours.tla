@@ -1,0 +1,147 @@
+------------------------------- MODULE Tours --------------------------------
+(* Only for the model: the plots that take `instep split` through the rest   *)
+(* of the code. A tour leads a group through one feature. A node may crash   *)
+(* on the way, and the tour then ends: a majority with that node elects a    *)
+(* leader, and a client looks at what is left.                               *)
+EXTENDS Plots, Group
+
+(* A stop is a scene with more to say. These are its defaults. *)
+TourStop(fields) == fields @@ [
+    apart |-> IF Replicas = 1 THEN {} ELSE {Replicas},
+    asked |-> 0,                       \* whichever node serves
+    exposed |-> {1, 2},                \* the nodes that may crash,
+    after |-> << <<>>, <<"read">> >>,  \* and what the clients then ask
+    pipeline |-> 1, hangUps |-> FALSE, sweeps |-> 0, orders |-> <<>>,
+    suspects |-> {}, spares |-> {},
+    patience |-> 0, pressures |-> 0, shortages |-> 0, rests |-> 0, overlaps |-> 0] @@ Interlude({}, {}, 0)
+
+Safely(stop) == [stop EXCEPT !.exposed = {}]
+Exposing(n, stop) == [stop EXCEPT !.exposed = {n}]
+Parted(nodes, stop) == [stop EXCEPT !.apart = nodes]
+Patiently(stop) == [stop EXCEPT !.patience = Unlimited]
+Pressed(stop) == [stop EXCEPT !.pressures = 1]
+Retrying(stop) == [stop EXCEPT !.after = << <<"read", "retry">>, <<>> >>]
+
+Pausing == TourStop(<<>>)
+Electing(n) == Safely(TourStop([runs |-> {n}, elections |-> 1]))
+OneBeat == TourStop([beats |-> 1])
+AskingBoth(first, second) == TourStop([asks |-> <<first, second>>])
+Asking(kinds) == AskingBoth(kinds, <<>>)
+Piping(kinds) == [pipeline |-> Len(kinds)] @@ Asking(kinds)
+OrderTo(node, op, n) == [to |-> node, body |-> [op |-> op, n |-> n]]
+Ordering(orders) == TourStop([orders |-> orders])
+
+(* The stops before a tour's last ones only set it up. *)
+Prepared(first, last) == <<Safely(Pausing)>> \o [i \in DOMAIN first |-> Safely(first[i])] \o last
+Tour(first, last) == Prepared(<<Electing(1)>> \o first, last)
+TourOfAll(first, last) == Prepared(<<Parted({}, Electing(1))>> \o first, last)
+
+TourEnding(stop, crashed) ==
+    LET gone == IF Replicas = 1 THEN {} ELSE {IF crashed = 1 THEN 2 ELSE 1}
+    IN [apart |-> gone, runs |-> Node \ gone, asks |-> stop.after] @@ Electing(crashed)
+
+(********************************** One node *********************************)
+
+CommandTours == {Tour(<<Asking(<<"begin">>)>>, <<Asking(<<kind>>)>>) : kind \in {"any", "stray"}}
+
+IdTours == {
+    Tour(<<>>, <<Retrying(Asking(<<"set once", "reuse", "once", "once", "once">>))>>),
+    Tour(<<Asking(<<"once", "once">>)>>, <<Retrying(Pressed(OneBeat))>>),
+    Tour(<<>>, <<[after |-> << <<"read">>, <<>> >>] @@ AskingBoth(<<"pay">>, <<"stray pay">>)>>)}
+
+RestoreTours == {Tour(<<>>, <<Asking(kinds)>>) : kinds \in {
+    <<"claim", "restore", "restore">>,
+    <<"claim", "set", "set once", "state", "hold", "page", "finish", "late once", "page">>,
+    <<"set", "late once", "claim">>,
+    <<"pay", "del", "claim", "finish">>}}
+
+BackupTours == {
+    Tour(<<Asking(<<"fill">>)>>, <<[sweeps |-> 1] @@ Asking(<<"each op">>)>>),
+    Tour(<<>>, <<Asking(<<"release">>), Piping(<<"hold", "hold", "get">>)>>),
+    Tour(<<>>, <<[pipeline |-> 2] @@ AskingBoth(<<"hold", "page">>, <<"release">>)>>),
+    Tour(<<>>, <<Piping(<<"hold", "large", "set">>)>>)}
+
+PipelineTours == {Tour(<<>>, stops) : stops \in {
+    <<Piping(<<"set", "set", "incr">>)>>,
+    <<Piping(<<"incr", "get", "incr">>)>>,
+    <<Piping(<<"large", "get">>), Piping(<<"incr", "get">>)>>,
+    <<Patiently([hangUps |-> TRUE] @@ Asking(<<"get">>))>>,
+    <<Patiently(Piping(<<"get", "incr", "get">>))>>,
+    <<Pressed(Piping(<<"get", "incr">>))>>,
+    <<Pressed(Patiently(Piping(<<"del", "incr", "del">>)))>>}}
+
+Limiting(level) == Ordering(<<OrderTo(1, "limit", level)>>)
+LevelTours == {
+    Tour(<<>>, <<Asking(<<"del once">>), Limiting(0), Asking(<<"del", "retry", "unknown">>), Limiting(1), Asking(<<"del">>)>>),
+    Tour(<<>>, <<Limiting(0), Piping(<<"get", "incr">>)>>)}
+
+LoneTours == IdTours \cup RestoreTours \cup BackupTours \cup PipelineTours \cup LevelTours
+
+(******************************* Several nodes *******************************)
+
+(* The followers suspect their leader, with logs that differ in their terms, in their lengths or not at all. *)
+Suspecting == Unheard({3}, TourStop([apart |-> {1}, suspects |-> {1}, runs |-> {2, 3}, exposed |-> {2}]))
+FailoverTours == {TourOfAll(first, <<Suspecting>>) : first \in {
+    <<>>,
+    <<TourStop([elections |-> 1]), Electing(1)>>,
+    <<Asking(<<"incr">>)>>,
+    <<Ordering(<<OrderTo(3, "drain", 0)>>)>>}}
+
+BeatOfAll == Parted({}, OneBeat)
+Sparing == TourStop([spares |-> {3}])
+Draining == Ordering(<<OrderTo(1, "drain", 0)>>)
+LeaderTours == {
+    Prepared(<<>>, <<TourStop([runs |-> {1}, elections |-> 2]), Safely(Asking(<<"incr">>))>>),
+    TourOfAll(<<BeatOfAll, BeatOfAll, [rests |-> 1] @@ BeatOfAll>>, <<[suspects |-> {3}] @@ Asking(<<"incr">>)>>),
+    TourOfAll(<<>>, <<[spares |-> {3}] @@ Asking(<<"incr">>), OneBeat>>),
+    TourOfAll(<<Sparing, Asking(<<"large">>)>>, <<[orders |-> Draining.orders] @@ Asking(<<"incr">>)>>),
+    Tour(<<Draining, OneBeat, Parted({1}, OneBeat)>>, <<Parted({1}, OneBeat)>>),
+    Tour(<<OneBeat, OneBeat, Ordering(<<OrderTo(1, "move", 3), OrderTo(1, "move", 0), OrderTo(1, "sick", 2)>>)>>,
+         <<Asking(<<"get">>), Ordering(<<OrderTo(1, "well", 2)>>)>>),
+    Tour(<<TourStop([apart |-> {1}, suspects |-> {2}, elections |-> 1])>>, <<Patiently([asked |-> 1] @@ Asking(<<"get">>))>>),
+    Prepared(<<Pressed(Pausing), Electing(1)>>, <<Asking(<<"incr">>)>>)}
+
+ReadTours == {
+    Tour(<<Asking(<<"get">>)>>, <<[suspects |-> {2}] @@ Asking(<<"get">>)>>),
+    Tour(<<>>, <<[overlaps |-> 1, apart |-> {1}, asked |-> 1, exposed |-> {1}] @@ Piping(<<"get", "get">>)>>),
+    Tour(<<[pipeline |-> 2] @@ AskingBoth(<<"incr", "get">>, <<"get">>)>>, <<>>)}
+
+GroupTours == FailoverTours \cup LeaderTours \cup ReadTours
+
+(* A majority of more than two. *)
+WideTours == {Tour(<<>>, <<Asking(<<"incr", "get">>)>>)}
+
+(* The level rises while a follower lags, and that one does not know it. *)
+OutdatedTours == {TourOfAll(<<Sparing>>, <<
+    Exposing(3, BeatOfAll), Safely(BeatOfAll),
+    Safely(Patiently([asked |-> 3] @@ Asking(<<"get">>))), Safely(Ordering(<<OrderTo(3, "drain", 0)>>))>>)}
+
+(* Node 3 has missed entries that are gone. The snapshot meets writes, a lack of room, or the loss of its sender. *)
+LeftBehind == <<Asking(<<"incr">>), OneBeat, Asking(<<"incr">>)>>
+Reaching == Unheard({3}, Parted({2}, OneBeat))
+Begun == [calm |-> FALSE] @@ Reaching
+(* Node 1 owes a reply when it is deposed, and then falls behind. *)
+Indebted == <<[apart |-> {1}, asked |-> 1] @@ Asking(<<"incr">>), Parted({1}, Electing(2))>>
+GoingOn == <<Parted({1}, OneBeat), Parted({1}, AskingBoth(<<>>, <<"set", "set">>))>>
+Returning == Unheard({1, 2}, OneBeat)
+SnapshotTours == {
+    Tour(LeftBehind \o <<Begun, Asking(<<"each op", "add">>)>>, <<Exposing(3, Parted({2}, Pausing))>>),
+    Tour(LeftBehind, <<Exposing(3, [beats |-> 2, shortages |-> 1] @@ Reaching)>>),
+    Tour(LeftBehind \o <<Begun>>, <<Exposing(3, [apart |-> {1}, beats |-> 1] @@ Electing(2))>>),
+    Tour(Indebted \o GoingOn, <<Exposing(1, Returning)>>),
+    Tour(Indebted \o <<Returning>> \o GoingOn, <<Exposing(1, Returning)>>),
+    Tour(<<Pressed(Pausing)>>, <<Asking(<<"incr">>)>>)}
+
+(* The term that the i-th `trust` gives, if it knows of the order `parent`. *)
+EraStart(i, parent) == ((i * Tags + 2 * parent) * Tags + 2 * i) * EraTerms
+
+(* Only node 1 has a disk at first. A blank node joins, a trust knows nothing of the last, or one gives up a write. *)
+Trusting(nodes, i, parent) == Ordering([k \in DOMAIN nodes |-> OrderTo(nodes[k], "trust", EraStart(i, parent))])
+Founded == <<Trusting(<<1, 2>>, 1, 0), Electing(1)>>
+TrustTours == {
+    Prepared(Founded, <<Exposing(3, Reaching), Safely(BeatOfAll), Safely(BeatOfAll), Asking(<<"incr">>)>>),
+    Prepared(Founded, <<[asks |-> << <<"incr">>, <<>> >>] @@ Trusting(<<2>>, 2, 0)>>),
+    Prepared(Founded \o <<Asking(<<"incr", "incr">>), TourStop([apart |-> {1}, fails |-> {2}]), Parted({1}, Trusting(<<2, 3>>, 2, 1)),
+                          Unheard({2, 3}, Parted({1}, Electing(2))), Parted({1}, Asking(<<"set">>))>>,
+             <<Exposing(1, Returning)>>)}
+=============================================================================
