@@ -16,4 +16,6 @@ It ignores any other higher term. So the majority that `trust` gathered keeps it
 
 **Left.** Two unconnected runs draw the same tag once in 9,999 times. A tester then found two more bugs, in [a third run](bug-a-third-trust-revives-a-given-up-era.md) and in [the hints](bug-hosts-point-to-a-given-up-leader.md).
 
-**Not checked.** No model has both a lost disk and a run that knows nothing of the last: only `eras.cfg` has such runs, and it only reboots. An independent tester (a model) saw this by reading.
+An independent tester (a model) saw that no model had both a lost disk and a run that knows nothing of the last. `unrelated.cfg` now has, with the plant `higher-era-is-entered-after-a-lost-disk`.
+
+A node that is left out still needs the operator. To follow safely it would need proof that the group's era descends from its own, and an era names only its parent. `status` gives the host and the folder to empty.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -224,7 +225,8 @@ func compare(group []Node) (serves bool) {
 	var progress, term int64
 	for i, n := range group {
 		if isLeftOut(n, group) {
-			group[i].Problem = "it missed a run of trust, and holds another history than its group: empty its disk"
+			group[i].Problem = fmt.Sprintf("it missed a run of trust, and its group serves without it: stop host %d, empty its disk by deleting %s, and start it",
+				n.Host, n.DataDir)
 			continue
 		}
 		progress = max(progress, n.progress)

@@ -134,7 +134,7 @@ func TestAnEarlierTrustDoesNotOverruleALaterOne(t *testing.T) {
 	eventually(t, "the group served", func() bool { return f.Status(t.Context()).Serving == 1 })
 	expect(t, connect(t, f), "get k", "acknowledged")
 	returned := f.Status(t.Context()).Nodes[0]
-	if !strings.Contains(returned.Problem, "empty its disk") {
+	if !strings.Contains(returned.Problem, "stop host 0, empty its disk by deleting "+f.DataDir(0)) {
 		t.Errorf("the status of the node that returned is %+v", returned)
 	}
 	succeed(t, syscall.Kill(returned.Pid, syscall.SIGKILL))
