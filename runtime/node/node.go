@@ -52,6 +52,7 @@ type Node struct {
 	now, booted, deadline time.Duration
 	nonce, bootSymbol     uint64
 	durable               *uint64 // the digest of the state with which it boots
+	wasBlank              bool    // it has had a Blank boot in this log
 	watch                 watch
 	portBits              int // the low bits of a connection's number, which tell the ports apart
 	arrivals              uint64
@@ -128,6 +129,20 @@ func (n *Node) PrepareBoot() {
 	}
 }
 
+// StateOfBoot gives what the node is to be told, if its host has found its disk in a state. A design keeps the news of an empty disk
+// only by a step, which a crash can take. So that disk stays Blank for as long as the node has stored nothing on it.
+func (n *Node) StateOfBoot(found record.BootState) record.BootState {
+	isStored := func(v schema.Var) bool { return v.Durable }
+	s := n.design.Schema
+	if found != record.Unknown || !n.wasBlank && n.events > 0 || !slices.ContainsFunc(s.Roles[s.Nodes[n.index].Role].Vars, isStored) {
+		return found
+	}
+	if n.PrepareBoot(); *n.durable == n.design.New(n.index).Durable() {
+		return record.Blank
+	}
+	return found
+}
+
 // Boot starts the node, after any recovery. It is called once.
 func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.PrepareBoot()
@@ -137,6 +152,7 @@ func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.now = now
 	n.booted = now
 	n.armed = state == record.Intact
+	n.wasBlank = n.wasBlank || state == record.Blank
 	n.tx.dice = dice(n.nonce)
 	n.note(record.Event{Tag: record.TagBoot, Nonce: n.nonce, State: state, Value: *n.durable})
 	n.bootSymbol = uint64(max(0, slices.Index(n.design.Schema.Symbols, schema.Literal{Text: state.String()})))

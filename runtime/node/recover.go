@@ -15,7 +15,7 @@ func (n *Node) Checkpoint() (record.Progress, func(*Encoder)) {
 	n.note(record.Event{Tag: record.TagCheckpoint, Value: n.tx.chain})
 	p := record.Progress{
 		Nonce: n.nonce, Chain: n.tx.chain, Events: n.events, Dirty: n.dirty, Flushing: n.begun > n.done,
-		Published: n.published.value, Sent: make([][]uint64, len(n.resources)),
+		WasBlank: n.wasBlank, Published: n.published.value, Sent: make([][]uint64, len(n.resources)),
 	}
 	if n.failure != nil {
 		p.Failure = n.failure.Error()
@@ -45,6 +45,7 @@ func (n *Node) Restore(p record.Progress, state *wire.Reader) error {
 	n.nonce = p.Nonce
 	n.tx.chain = p.Chain
 	n.events = p.Events
+	n.wasBlank = p.WasBlank
 	return nil
 }
 
@@ -81,6 +82,7 @@ func (n *Node) replayEvent(e record.Event) bool {
 		n.machine.Restart()
 		n.nonce = e.Nonce
 		tx.chain = e.Nonce
+		n.wasBlank = n.wasBlank || e.State == record.Blank
 		return n.machine.Durable() == e.Value
 	case record.TagFlushBegun:
 		n.machine.FlushBegun()

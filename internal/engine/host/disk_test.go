@@ -53,6 +53,22 @@ func TestBootStates(t *testing.T) {
 	r.expect(m, record.Blank, 0)
 }
 
+// A design remembers an empty disk by a step, and the host may end before that step is flushed.
+func TestANodeIsBlankUntilItHasStoredSomething(t *testing.T) {
+	r, m := single(t)
+	m.Kill()
+	m.Disk.Restore(nil)
+	for _, end := range []func(){m.PowerCut, m.Stop, m.PowerCut} {
+		r.expect(m, record.Blank, 0)
+		end()
+		m.PowerCut() // so that no witness is left
+	}
+	r.expect(m, record.Blank, 0)
+	r.add(0, 1)
+	m.PowerCut()
+	r.expect(m, record.Unknown, 1)
+}
+
 func TestWitnessIsArmedOnlyByAFlush(t *testing.T) {
 	r, m := single(t)
 	m.PowerCut()

@@ -249,7 +249,7 @@ func (h *Host) boot(states []record.BootState) error {
 	var stale []*member
 	counts := map[record.BootState]int{}
 	for _, m := range h.members {
-		m.state = states[m.slot]
+		m.state = m.StateOfBoot(states[m.slot])
 		if m.state == record.Founded && !h.Found {
 			m.state = record.Blank
 		}

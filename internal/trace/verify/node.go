@@ -308,7 +308,7 @@ func (n *node) restart(e record.Event) {
 	case n.boot != nil:
 		n.fail("the node boots, but its host did not")
 	case n.events == 1:
-	case e.State == record.Founded || e.State == record.Blank:
+	case e.State == record.Founded || e.State == record.Blank && !n.hasStoredNothing():
 		n.fail("the node is told that its boot is %q, but it has run on this disk before", e.State)
 	case e.State == record.Intact && n.unwitnessed:
 		n.fail("the node is told that its disk is intact, but its host had no witness to that")
@@ -332,6 +332,12 @@ func (n *node) restart(e record.Event) {
 	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))
 	n.boot.isFirst = n.events == 1
 	n.noteLifetime(true)
+}
+
+// hasStoredNothing reports whether the node's durable state is the initial one.
+func (n *node) hasStoredNothing() bool {
+	initial, err := n.model.initial(n.member, nil)
+	return err == nil && initial.Durable() == n.state.Durable()
 }
 
 // forgetBoot drops what the replay knows of the node's last life, beside its variables.
