@@ -19,40 +19,55 @@ Join(kind, a, b) ==
       [] kind = "bag" -> BagJoin(a, b)
 
 (* The rest is only in the model. For each slot, here is the box of the      *)
-(* messages that have arrived, and onTheWay maps a sender to the boxes that  *)
-(* it has sent since, in order.                                              *)
+(* messages that have arrived, and onTheWay maps a sender to the letters     *)
+(* that it has sent since, in order.                                         *)
 MailStart(boxes) == [s \in DOMAIN boxes |-> [here |-> boxes[s], onTheWay |-> <<>>]]
 
 Lane(slot, from) == IF from \in DOMAIN slot.onTheWay THEN slot.onTheWay[from] ELSE <<>>
 WithLane(slot, from, lane) ==
     [slot EXCEPT !.onTheWay = IF Len(lane) = 0 THEN [f \in DOMAIN @ \ {from} |-> @[f]] ELSE (from :> lane) @@ @]
 
-(* A set that is sent again and again would make the model infinite, so a    *)
-(* lane holds it once.                                                       *)
-Delayed(kind, slot, from, box) ==
+Letter(box) == [box |-> box, before |-> {}]
+
+(* A set that is sent again and again would make the model infinite. So a    *)
+(* copy of it may leave the lane, and come any number of times before the    *)
+(* next letter. The first copy of a row of several sets keeps its place.     *)
+Folded(lane, box) ==
+    LET copies == {i \in DOMAIN lane : lane[i].box = box}
+        longer == Append(lane, Letter(box))
+    IN IF Len(lane) \notin copies /\ Cardinality(copies) < 2 THEN longer
+       ELSE LET i == CHOOSE i \in copies : \A j \in copies : j <= i
+                moved == [longer EXCEPT ![i + 1].before = @ \cup lane[i].before \cup {box}]
+            IN SubSeq(moved, 1, i - 1) \o SubSeq(moved, i + 1, Len(moved))
+
+(* A second copy adds nothing to a set that only grows. A send is counted if *)
+(* it cannot be repeated for ever.                                           *)
+Delayed(how, counted, slot, from, box) ==
     LET lane == Lane(slot, from)
-    IN IF kind = "set" /\ (box = {} \/ \E i \in DOMAIN lane : lane[i] = box) THEN slot
-       ELSE WithLane(slot, from, Append(lane, box))
+    IN IF how.kind = "set" /\ (box = {} \/ (how.grows /\ \E i \in DOMAIN lane : lane[i].box = box)) THEN slot
+       ELSE WithLane(slot, from, IF how.kind = "set" /\ ~counted THEN Folded(lane, box) ELSE Append(lane, Letter(box)))
 
 (* A slot is slow if its reader can tell when messages arrive. Elsewhere     *)
 (* they arrive at once, which allows the most. But a set does not merge a    *)
 (* second copy of a message that may come after the first has been removed.  *)
-Sent(how, key, slot, from, box) ==
+Sent(how, counted, key, slot, from, box) ==
     LET new == IF how.grows THEN box \ slot.here ELSE box
-        again == IF how.kind = "set" THEN new \cap slot.here ELSE {}
-    IN IF key \in how.slow THEN Delayed(how.kind, slot, from, new)
-       ELSE Delayed("set", [slot EXCEPT !.here = Join(how.kind, @, new)], from, IF key \in how.read THEN again ELSE {})
+        joined == [slot EXCEPT !.here = Join(how.kind, @, new)]
+    IN IF key \in how.slow THEN Delayed(how, counted, slot, from, new)
+       ELSE IF how.kind = "set" /\ key \in how.read THEN Delayed(how, counted, joined, from, new \cap slot.here)
+       ELSE joined
 
 (* What a step sees, and what becomes of the boxes that it leaves.           *)
 MailSeen(mail, own, empty) == [s \in DOMAIN mail |-> IF s \in own THEN mail[s].here ELSE empty[s]]
-MailAfter(how, mail, own, empty, from, boxes) ==
+MailAfter(how, counted, mail, own, empty, from, boxes) ==
     [s \in DOMAIN mail |->
         IF s \in own THEN [mail[s] EXCEPT !.here = boxes[s]]
         ELSE IF boxes[s] = empty[s] THEN mail[s]
-        ELSE Sent(how, s, mail[s], from, boxes[s])]
+        ELSE Sent(how, counted, s, mail[s], from, boxes[s])]
 
 Arrived(kind, slot, from) ==
-    WithLane([slot EXCEPT !.here = Join(kind, @, Head(Lane(slot, from)))], from, Tail(Lane(slot, from)))
+    WithLane([slot EXCEPT !.here = Join(kind, @, Head(Lane(slot, from)).box)], from, Tail(Lane(slot, from)))
+Repeated(slot, from) == {[slot EXCEPT !.here = @ \cup box] : box \in Head(Lane(slot, from)).before}
 
 (* Properties see all messages, whether or not they have arrived.            *)
 RECURSIVE AllIn(_, _)

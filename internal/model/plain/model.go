@@ -56,7 +56,11 @@ func (d *design) isSlow(b *mailbox, s slot) bool {
 		return false
 	}
 	watches := slices.ContainsFunc(d.roleOf(s.owner.process), func(p *ir.Process) bool { return len(b.watched[p]) > 0 })
-	return watches || b.kind == sequence && len(d.senders(b, s)) > 1
+	senders := d.senders(b, s)
+	// What a node adds to its own set merges with a message only if that has arrived.
+	isOwn := func(in instance) bool { return in.node == s.owner.node }
+	merges := b.kind == set && !b.grows() && slices.ContainsFunc(senders, isOwn)
+	return watches || (b.kind == sequence || merges) && len(senders) > 1
 }
 
 // senders lists the instances that may add to a slot.
@@ -154,7 +158,7 @@ func (d *design) delayStep(shared *script, b *mailbox, step *ir.Step) {
 	p := step.Process
 	step.Body = shared.nested(func(s *script) {
 		s.with("self", named(p.Self)).with("own", d.own(b, p))
-		const after = "MailAfter(how, transit, own, empty, self, boxes)"
+		after := "MailAfter(how, " + d.bindCounted(s, step) + ", transit, own, empty, self, boxes)"
 		leave := s.nested(func(s *script) {
 			s.assign("transit", after)
 			s.assign("mail", b.fromBoxes("MailAll(kind, transit)"))
@@ -182,13 +186,23 @@ func (d *design) addArrivals(s *script, b *mailbox, transit *ir.Var) {
 	action := s.expr(`from \in DOMAIN transit[key].onTheWay /\ transit' = [transit EXCEPT ![key] = Arrived(kind, @, from)] /\ mail' = (` +
 		b.fromBoxes("MailAll(kind, transit')") + ")")
 	arrive := d.arrival(b, params, action, transit, b.v)
+	// A further copy changes nothing that properties see, and need not come.
+	var repeat *ir.Def
+	if b.kind == set && !b.grows() {
+		params := []*ir.Bound{s.bind("key"), s.bind("from")}
+		repeat = d.arrival(b, params, s.expr(`from \in DOMAIN transit[key].onTheWay /\ \E slot \in Repeated(transit[key], from) : transit' = [transit EXCEPT ![key] = slot]`), transit)
+	}
 	for _, to := range b.slots {
 		if to.owner == nil || b.kind != set && !d.isSlow(b, to) {
 			continue
 		}
 		for _, from := range d.senders(b, to) {
-			if from.node != to.owner.node {
-				d.addFairAction(*to.owner, arrive, transit, to.key, from.id)
+			if from.node == to.owner.node {
+				continue
+			}
+			d.addFairAction(*to.owner, arrive, transit, to.key, from.id)
+			if repeat != nil {
+				d.addAction(*to.owner, repeat, to.key, from.id)
 			}
 		}
 	}
@@ -208,8 +222,8 @@ type arrival struct {
 	changed []*ir.Var
 }
 
-// addFairAction lets an arrival happen while its receiver's node runs. If the design has fairness, it must then happen.
-func (d *design) addFairAction(to instance, arrive *ir.Def, transit *ir.Var, args ...value.Value) {
+// addAction lets an arrival happen while its receiver's node runs.
+func (d *design) addAction(to instance, arrive *ir.Def, args ...value.Value) *ir.Expr {
 	action := &ir.Expr{Op: ir.OpCall, Pos: arrive.Pos, Def: arrive}
 	for _, arg := range args {
 		action.Args = append(action.Args, literal(arg))
@@ -220,6 +234,12 @@ func (d *design) addFairAction(to instance, arrive *ir.Def, transit *ir.Var, arg
 		action = &ir.Expr{Op: ir.OpCall, Pos: arrive.Pos, Def: guarded}
 	}
 	d.actions = append(d.actions, action)
+	return action
+}
+
+// addFairAction is addAction for an arrival that must happen, if the design has fairness.
+func (d *design) addFairAction(to instance, arrive *ir.Def, transit *ir.Var, args ...value.Value) {
+	action := d.addAction(to, arrive, args...)
 	if m := &d.Design.Model; len(m.Fairness) > 0 {
 		m.Fairness = append(m.Fairness, &ir.Expr{Op: ir.OpWF, Pos: arrive.Pos, Args: []*ir.Expr{whole(transit), action}})
 	}

@@ -42,7 +42,7 @@ func TestDelayingEveryMessageReachesNothingNew(t *testing.T) {
 		"turns":   {"N = 3", "N = 2"},
 		"ballots": {"0..1", "{0}", "{v1, v2}", "{v1}", "Voters == {x1, x2, x3}", "Voters == {x1, x2}", "{{x1, x2}, {x1, x3}, {x2, x3}}", "{{x1}, {x2}}"},
 	}
-	for _, name := range []string{"rumours", "pouches", "turns", "bits", "ballots", "hosts", "calls", "tallies", "sacks", "roles", "twice", "polling", "overtaking", "desks", "trays"} {
+	for _, name := range []string{"rumours", "pouches", "turns", "bits", "ballots", "hosts", "calls", "tallies", "sacks", "roles", "twice", "polling", "overtaking", "desks", "trays", "reminder"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := folder(t, name, smaller[name]...)
