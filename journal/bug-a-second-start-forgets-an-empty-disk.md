@@ -6,9 +6,11 @@
 
 **Cause.** A design keeps the news of a `blank` boot by a step. The log was begun before that step, so the next boot was `unknown`.
 
-**Fix.** A node that has had a `blank` boot in this log, or no boot yet, is told `blank` again for as long as its stored state is the initial one. To the design that is a second empty disk. A checkpoint notes that boot, and `verify` allows the repetition only in the initial state.
+**Fix.** A node whose last boot was `blank`, or that has had none, is told `blank` in place of `unknown` while its stored state is the initial one. The model allows that too. A checkpoint notes that boot, and `verify` allows the repetition only in the initial state.
 
 **Not chosen.** Starting `diskLost` as `TRUE` would help only plain designs, and would stop a cluster that is upgraded to `durable`. A file that marks the whole folder would miss one node of a host.
+
+**What failed.** The first attempt made a second machine to learn the initial state, which took the place of the one that `conform` observes.
 
 **Test.** `TestANodeIsBlankUntilItHasStoredSomething` in `engine/host`.
 

@@ -52,7 +52,8 @@ type Node struct {
 	now, booted, deadline time.Duration
 	nonce, bootSymbol     uint64
 	durable               *uint64 // the digest of the state with which it boots
-	wasBlank              bool    // it has had a Blank boot in this log
+	wasBlank              bool    // its last boot was Blank
+	initial               uint64  // the digest of its first durable state
 	watch                 watch
 	portBits              int // the low bits of a connection's number, which tell the ports apart
 	arrivals              uint64
@@ -87,6 +88,7 @@ func New(d *Design, index int, env Env) *Node {
 		machine: d.New(index), index: index, design: d, role: &d.Roles[role], names: d.Schema.Roles[role].Steps,
 		env: env, deadline: Never, resources: make([]resource, len(d.Schema.Resources)),
 	}
+	n.initial = n.machine.Durable()
 	n.tx.node = n
 	n.numberPorts()
 	n.processes = make([]process, n.role.Processes)
@@ -137,7 +139,7 @@ func (n *Node) StateOfBoot(found record.BootState) record.BootState {
 	if found != record.Unknown || !n.wasBlank && n.events > 0 || !slices.ContainsFunc(s.Roles[s.Nodes[n.index].Role].Vars, isStored) {
 		return found
 	}
-	if n.PrepareBoot(); *n.durable == n.design.New(n.index).Durable() {
+	if n.PrepareBoot(); *n.durable == n.initial {
 		return record.Blank
 	}
 	return found
@@ -152,7 +154,7 @@ func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.now = now
 	n.booted = now
 	n.armed = state == record.Intact
-	n.wasBlank = n.wasBlank || state == record.Blank
+	n.wasBlank = state == record.Blank
 	n.tx.dice = dice(n.nonce)
 	n.note(record.Event{Tag: record.TagBoot, Nonce: n.nonce, State: state, Value: *n.durable})
 	n.bootSymbol = uint64(max(0, slices.Index(n.design.Schema.Symbols, schema.Literal{Text: state.String()})))

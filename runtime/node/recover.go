@@ -82,7 +82,7 @@ func (n *Node) replayEvent(e record.Event) bool {
 		n.machine.Restart()
 		n.nonce = e.Nonce
 		tx.chain = e.Nonce
-		n.wasBlank = n.wasBlank || e.State == record.Blank
+		n.wasBlank = e.State == record.Blank
 		return n.machine.Durable() == e.Value
 	case record.TagFlushBegun:
 		n.machine.FlushBegun()

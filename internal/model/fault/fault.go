@@ -66,6 +66,7 @@ type model struct {
 	mode    Mode
 	splits  []Declaration
 	nodes   []*node
+	firsts  map[*ir.Var]*ir.Var           // hold the initial values of some variables that are chosen from sets
 	idsOf   map[*ir.Process][]value.Value // of the design's own processes
 	ids     []value.Value                 // of all processes, added ones included
 	errs    diag.List
@@ -150,6 +151,7 @@ func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 	if opts.Stranger != nil {
 		m.addStranger(opts.Stranger)
 	}
+	m.rememberChoices()
 	if m.mixing != nil {
 		m.chooseVersions()
 		m.mirrorOldSteps()

@@ -171,8 +171,8 @@ func (m *model) pairProcesses(own *layout.Layout) (pairs []*ir.Process, err erro
 
 // sameValue reports whether an expression of the outgoing version and one of the model are equal constants.
 func (m *model) sameValue(old, now *ir.Expr) bool {
-	a, oldErr := eval.New(m.mixing.Design).Machine().Const(asAtFirst(old))
-	b, nowErr := m.machine.Const(asAtFirst(now))
+	a, oldErr := eval.New(m.mixing.Design).Machine().Const(asAtFirst(old, nil))
+	b, nowErr := m.machine.Const(asAtFirst(now, nil))
 	return oldErr == nil && nowErr == nil && a.Digest() == b.Digest()
 }
 

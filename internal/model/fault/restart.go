@@ -180,7 +180,7 @@ func (m *model) restart(k *kind, n *node) stmts {
 			past := slot{m.past, n.key()}
 			body = append(body, past.set(op(ir.OpUnion, past.get(), op(ir.OpSet, image(kept)))))
 		}
-		body = append(body, reset(kept)...)
+		body = append(body, m.reset(kept)...)
 	case k == rollback:
 		past := slot{m.past, n.key()}
 		old := choose(&body, "old", past.get())
@@ -202,7 +202,7 @@ func (m *model) restart(k *kind, n *node) stmts {
 		}
 	}
 
-	body = append(body, reset(m.slots(n, func(v *ir.Var) bool { return !survives(v) }))...)
+	body = append(body, m.reset(m.slots(n, func(v *ir.Var) bool { return !survives(v) }))...)
 	for i, p := range n.role.Processes {
 		body = append(body, slot{m.PC, n.ids[i]}.set(str(p.Steps[0].Label)))
 	}
@@ -220,7 +220,7 @@ func (m *model) restartResources(k *kind, n *node) stmts {
 			if r.Fenced {
 				body = append(body, set(r.Var, m.call("FencePublish", whole(r.Var), n.key(), num(0))))
 			}
-			body = append(body, reset(m.endsOf(n, r))...)
+			body = append(body, m.reset(m.endsOf(n, r))...)
 		case layout.LosesMessages, layout.LosesOrRepeats:
 			body = append(body, m.breakLink(r, n)...)
 		case layout.Reports:
@@ -255,18 +255,43 @@ func (m *model) emptyOutputs(n *node) stmts {
 		}
 		if len(ends) > 0 {
 			lost := choose(&body, "lost_"+r.Var.Name, op(ir.OpSet, truth(false), truth(true)))
-			body = append(body, when(lost, reset(ends)...))
+			body = append(body, when(lost, m.reset(ends)...))
 		}
 	}
 	return body
 }
 
+// rememberChoices keeps the first value of each variable that is chosen from a set, if a restart
+// needs that for another's initial value, and one of the two is stored.
+func (m *model) rememberChoices() {
+	if !m.allows(total) && m.mixing == nil {
+		return
+	}
+	m.firsts = map[*ir.Var]*ir.Var{}
+	var follow func(made, from *ir.Var)
+	follow = func(made, from *ir.Var) {
+		for _, v := range ir.Mentions(from.Init) {
+			if v.InitIn && (survives(v) || survives(made)) && m.firsts[v] == nil {
+				m.firsts[v] = addVar(m.Design, v.Name+"_atFirst", whole(v))
+			}
+			follow(made, v)
+		}
+	}
+	for _, role := range m.layout.Roles {
+		for _, v := range m.layout.Vars(role) {
+			follow(v, v)
+		}
+	}
+}
+
 // reset gives slots their initial values.
-func reset(slots []slot) stmts {
+func (m *model) reset(slots []slot) stmts {
 	var body stmts
 	for _, s := range slots {
-		init := asAtFirst(s.v.Init)
-		if s.v.InitIn {
+		init := asAtFirst(s.v.Init, m.firsts)
+		if first := m.firsts[s.v]; first != nil {
+			init = whole(first)
+		} else if s.v.InitIn {
 			init = choose(&body, "initial_"+s.v.Name, init)
 		}
 		body = append(body, s.set(s.partOf(init)))
@@ -276,8 +301,9 @@ func reset(slots []slot) stmts {
 
 // asAtFirst rewrites an initial value so that the variables in it stand for their own initial
 // values. At a restart they have moved on, but a real node starts as it did the first time.
-// A volatile one that was chosen from a set stays, since its reset has just chosen again.
-func asAtFirst(init *ir.Expr) *ir.Expr {
+// Of one that was chosen from a set, firsts may have that choice. If not, a volatile one stays,
+// since its reset has just chosen again, and a stored one is taken to be the least.
+func asAtFirst(init *ir.Expr, firsts map[*ir.Var]*ir.Var) *ir.Expr {
 	if len(ir.Mentions(init)) == 0 {
 		return init
 	}
@@ -290,9 +316,11 @@ func asAtFirst(init *ir.Expr) *ir.Expr {
 		}
 		switch v := e.Var; {
 		case v != nil && !v.InitIn:
-			c.exprs[e] = asAtFirst(v.Init)
+			c.exprs[e] = asAtFirst(v.Init, firsts)
+		case firsts[v] != nil:
+			c.exprs[e] = whole(firsts[v])
 		case v != nil && survives(v):
-			c.exprs[e] = over(ir.OpChoose, asAtFirst(v.Init), func(*ir.Expr) *ir.Expr { return truth(true) })
+			c.exprs[e] = over(ir.OpChoose, asAtFirst(v.Init, firsts), func(*ir.Expr) *ir.Expr { return truth(true) })
 		case v != nil:
 			c.exprs[e] = e
 		case e.Op != ir.OpCall || inner[e.Def] || slices.Contains(outer, e.Def):

@@ -149,7 +149,7 @@ func (m *model) storedBy(n *node, v *ir.Var) *ir.Expr {
 	if parts == nil {
 		return m.heldBy(n, v)
 	}
-	stored := asAtFirst(v.Init)
+	stored := asAtFirst(v.Init, m.firsts)
 	if v.InitIn {
 		stored = Native("Any", func(set value.Value) value.Value { return set.Items()[0] }, stored)
 	}
@@ -231,7 +231,7 @@ func (m *model) upgradeOf(nodes []*node, meanwhile stmts) stmts {
 	for _, n := range nodes {
 		body = append(body, m.mirror(n)...)
 		// Only what old code stored is kept, and its own copies are needed no more.
-		body = append(body, reset(m.slots(n, func(v *ir.Var) bool { return survives(v) && m.startsAfresh(n, v) }))...)
+		body = append(body, m.reset(m.slots(n, func(v *ir.Var) bool { return survives(v) && m.startsAfresh(n, v) }))...)
 		for _, id := range n.ids {
 			body = append(body, slot{m.mixing.version, id}.set(str(newVersion)))
 		}
@@ -266,7 +266,7 @@ func (m *model) links() (vars []*ir.Var) {
 
 // emptyLinks loses every message, as a stop of all nodes does.
 func (m *model) emptyLinks() stmts {
-	return m.refreshing(reset(each(m.links(), func(v *ir.Var) slot { return slot{v: v} })), nil, nil)
+	return m.refreshing(m.reset(each(m.links(), func(v *ir.Var) slot { return slot{v: v} })), nil, nil)
 }
 
 // spareOldNodes asks the properties that old nodes cannot be expected to keep only once all nodes are new.

@@ -43,6 +43,15 @@ func (m *model) reportRestart(k *kind, n *node, boot slot) stmts {
 	var body stmts
 	armed := truth(false)
 	state := str("unknown")
+	if k != wipe && m.allows(wipe) && HasDisk(m.layout, n.role) {
+		// A disk stays blank until the node stores something. An old copy may be from that time.
+		wasBlank := op(ir.OpEq, field(boot.get(), "state"), str("blank"))
+		if k == rollback {
+			wasBlank = truth(true)
+		}
+		mayBeBlank := op(ir.OpAnd, wasBlank, m.hasStoredNothing(n))
+		state = choose(&body, "told", op(ir.OpIf, mayBeBlank, op(ir.OpSet, state, str("blank")), op(ir.OpSet, state)))
+	}
 	switch k {
 	case kill, crash:
 		armed = field(boot.get(), "armed")
@@ -55,4 +64,20 @@ func (m *model) reportRestart(k *kind, n *node, boot slot) stmts {
 		state = str("blank")
 	}
 	return append(body, boot.set(record(fields{"state": state, "armed": armed})))
+}
+
+// hasStoredNothing tells whether n's stored variables have initial values. It compares texts, since the values may be of different kinds.
+func (m *model) hasStoredNothing(n *node) *ir.Expr {
+	all := op(ir.OpAnd, truth(true))
+	for _, s := range m.slots(n, survives) {
+		isAsIn := func(init *ir.Expr) *ir.Expr {
+			return op(ir.OpEq, op(ir.OpToString, s.get()), op(ir.OpToString, s.partOf(init)))
+		}
+		if init := asAtFirst(s.v.Init, m.firsts); s.v.InitIn {
+			all.Args = append(all.Args, over(ir.OpExists, init, isAsIn))
+		} else {
+			all.Args = append(all.Args, isAsIn(init))
+		}
+	}
+	return all
 }

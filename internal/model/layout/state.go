@@ -66,7 +66,6 @@ func (b *builder) place(v *ir.Var, uses []use) {
 	written := false
 	indexed := true
 	var others []use // by another key than self
-	isTable := true  // every use is by a key, in a node of several processes
 	isAlone := uses[0].role.isSingle() && !slices.ContainsFunc(uses, func(u use) bool { return u.role != uses[0].role })
 	hasModelPart := slices.ContainsFunc(b.ModelOnly, func(p *ir.Process) bool { return assigns(p, v) })
 	anyWrite := slices.ContainsFunc(uses, func(u use) bool { return u.write })
@@ -79,7 +78,6 @@ func (b *builder) place(v *ir.Var, uses []use) {
 		if u.idle && (anyWrite || v.PerSelf) {
 			continue
 		}
-		isTable = isTable && u.index != nil && len(u.role.Processes) > 1
 		// In a node of several processes, one may use another's id. That is checked as the node runs.
 		indexed = indexed && (u.self || u.index != nil && len(u.role.Processes) > 1 && (hasModelPart || u.role.hasThreads() && !isAlone))
 		if !u.self {
@@ -120,7 +118,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 		sharing = Indexed
 	case !written:
 		sharing = ReadOnly
-	case !read && (!isTable && !survives || !hasOneNode()):
+	case !read && !hasOneNode():
 		sharing = Private
 	case len(roles) > 1:
 		other := uses[slices.IndexFunc(uses, func(u use) bool { return u.role == roles[1] })]

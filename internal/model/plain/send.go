@@ -88,6 +88,7 @@ func (n *network) adaptSteps(p *ir.Process) {
 				step.Body = n.dispatching(step.Body, b, p)
 				s := n.scriptOn(b, p).with("capacity", number(b.capacity()))
 				s.await(`\A c \in couriers : Len(outbox[c]) < capacity`)
+				n.dropStaleCopies(s, b)
 				step.Body = append(s.body, step.Body...)
 			}
 		}
@@ -99,6 +100,20 @@ func (n *network) adaptSteps(p *ir.Process) {
 				step.Body = n.forgetting(b, p, step.Body)
 			}
 		}
+	}
+}
+
+// dropStaleCopies drops what an earlier version of the design has sent and kept, if b only grew there. It would be sent again.
+func (n *network) dropStaleCopies(s *script, b *mailbox) {
+	switch {
+	case !n.Durable || b.kind != set || b.grows():
+	case b.route == byAddress:
+		s.with("kept", b.part(s, "mail", `to \in own`))
+		s.when("kept # mail", func(s *script) { n.keepOwn(s, b) })
+	case b.route == byKey:
+		n.eachForeignSlot(s, b, func(s *script) {
+			s.when(b.box("key")+" # {}", func(s *script) { s.assign(b.box("key"), b.kind.empty) })
+		})
 	}
 }
 

@@ -40,7 +40,7 @@ type Progress struct {
 	Covered int `json:"covered"`
 	// Failure says why the node takes no more steps, if a step of this boot has failed.
 	Failure string `json:"failure,omitempty"`
-	// WasBlank says that the node has had a Blank boot in this log.
+	// WasBlank says that the node was told Blank at this boot.
 	WasBlank bool `json:"was_blank,omitempty"`
 	// Published is the node's value in the fence.
 	Published int64 `json:"published,omitempty"`
