@@ -188,3 +188,30 @@ func (r *trial) garble(path, size, offset string) {
 	must(r.t, os.WriteFile(path, data, 0o600))
 	r.note("garbled %d bytes at %d of %s", length, from, path)
 }
+
+// The power is cut just after plan has exited with 0.
+func TestAPlannedFolderSurvivesAPowerCut(t *testing.T) {
+	d := newCachingDrive(t)
+	c := &cluster{t: t, tool: binary, dir: filepath.Join(d.mount, "planned")}
+	machines := filepath.Join(t.TempDir(), "machines.toml")
+	plan := "replicas = 3\n"
+	for i := range 3 {
+		plan += fmt.Sprintf("[[machine]]\nname = 'm%d'\naddress = %q\n", i, machineAddress(i))
+	}
+	must(t, os.WriteFile(machines, []byte(plan), 0o600))
+	if out, err := c.instep("plan", "../designs/kv", machines, "--unchecked"); err != nil {
+		t.Fatalf("plan: %v: %s", err, out)
+	}
+	sums := func() string {
+		list := exec.Command("sh", "-c", "find cluster.toml bin design ops -type f -exec sha256sum {} + | sort -k2")
+		list.Dir = c.dir
+		out, err := list.CombinedOutput()
+		must(t, err)
+		return string(out)
+	}
+	before := sums()
+	d.cutPower()
+	if after := sums(); after != before || !strings.Contains(before, "ops/alerts.yml") {
+		t.Errorf("the folder had\n%s\nand now has\n%s", before, after)
+	}
+}

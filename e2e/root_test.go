@@ -50,6 +50,12 @@ func TestRootGivesNothingAwayAndRunsNothingAsItself(t *testing.T) {
 	if said, _ := status.CombinedOutput(); status.ProcessState.ExitCode() != 3 {
 		t.Errorf("from a folder that the user cannot enter, status said: %s", said)
 	}
+	name := filepath.Join("..", filepath.Base(c.Dir))
+	verify := exec.Command(tool, "verify", "--dir", name, "--design", filepath.Join(name, "design"), "--html", filepath.Join(name, "report.html"))
+	verify.Dir = status.Dir
+	if said, _ := verify.CombinedOutput(); !strings.Contains(string(said), "the recording holds no step") || verify.ProcessState.ExitCode() != 3 {
+		t.Errorf("with other relative names, verify said: %s", said)
+	}
 }
 
 func must1[T any](value T, err error) T {

@@ -20,7 +20,7 @@ type transferFlags struct {
 
 type backupCmd struct {
 	transferFlags
-	Output string `short:"o" required:"" placeholder:"FILE" help:"The file to write. One that exists is replaced once the backup is complete."`
+	Output string `path:"" short:"o" required:"" placeholder:"FILE" help:"The file to write. One that exists is replaced once the backup is complete."`
 }
 
 func (*backupCmd) Help() string {
@@ -66,7 +66,7 @@ type backedUp struct {
 }
 
 type restoreCmd struct {
-	File string `arg:"" help:"A backup, or a file in its format."`
+	File string `path:"" arg:"" help:"A backup, or a file in its format."`
 	transferFlags
 }
 

@@ -14,10 +14,10 @@ import (
 )
 
 type buildCmd struct {
-	Design    string   `arg:"" help:"The design's folder or .tla file."`
-	Output    string   `short:"o" help:"Write the node binary here." placeholder:"BIN"`
-	Emit      string   `help:"Write the Go source here, as a module. Without -o, it is not compiled." placeholder:"DIR"`
-	Lib       []string `help:"A folder to search for modules." placeholder:"DIR" sep:"none"`
+	Design    string   `path:"" arg:"" help:"The design's folder or .tla file."`
+	Output    string   `path:"" short:"o" help:"Write the node binary here." placeholder:"BIN"`
+	Emit      string   `path:"" help:"Write the Go source here, as a module. Without -o, it is not compiled." placeholder:"DIR"`
+	Lib       []string `path:"" help:"A folder to search for modules." placeholder:"DIR" sep:"none"`
 	Unchecked bool     `help:"Do not require that the design's checks and splits pass."`
 	NoSplit   bool     `help:"Ignore cuts, and make each durable write wait for its own flush."`
 	Explain   bool     `help:"List each boxed value and hidden copy, with the reason."`

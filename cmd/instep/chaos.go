@@ -12,7 +12,7 @@ import (
 )
 
 type chaosCmd struct {
-	Dir string `required:"" placeholder:"D" help:"The folder of a running cluster. Its hosts' disks will be wiped and damaged, a minority at a time."`
+	Dir string `path:"" required:"" placeholder:"D" help:"The folder of a running cluster. Its hosts' disks will be wiped and damaged, a minority at a time."`
 	targetFlag
 	Duration time.Duration `default:"1m" help:"How long to go on starting faults."`
 	Faults   []string      `placeholder:"NAME" help:"Of kill, stop, pause, reboot, wipe, restore, flip, isolate, mute, deafen, fray, kill-group and reboot-group (default: those that the design's checks allow)."`

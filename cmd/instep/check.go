@@ -18,9 +18,9 @@ import (
 
 // modelFlags name a design and one of its configurations.
 type modelFlags struct {
-	Design string   `arg:"" help:"The design's folder or .tla file."`
-	Config string   `help:"The .cfg file. The default is each one that instep.toml lists, or else the module's own." placeholder:"FILE"`
-	Lib    []string `help:"A folder to search for modules." placeholder:"DIR" sep:"none"`
+	Design string   `path:"" arg:"" help:"The design's folder or .tla file."`
+	Config string   `path:"" help:"The .cfg file. The default is each one that instep.toml lists, or else the module's own." placeholder:"FILE"`
+	Lib    []string `path:"" help:"A folder to search for modules." placeholder:"DIR" sep:"none"`
 }
 
 // plan gives the project's checks or, with --config, those of that file.
@@ -75,8 +75,8 @@ type checkCmd struct {
 	Walks    int64    `help:"The number of random walks (default 10000). It implies --simulate." placeholder:"N"`
 	Depth    int      `help:"The most states in one walk (default 400)." placeholder:"N"`
 	Seed     uint64   `help:"The seed of the walks." placeholder:"N"`
-	Save     string   `help:"Write the counterexample, if there is one, to this file." placeholder:"FILE"`
-	Replay   string   `help:"Take the steps of a saved counterexample." placeholder:"FILE" xor:"mode"`
+	Save     string   `path:"" help:"Write the counterexample, if there is one, to this file." placeholder:"FILE"`
+	Replay   string   `path:"" help:"Take the steps of a saved counterexample." placeholder:"FILE" xor:"mode"`
 }
 
 const defaultWalks = 10000

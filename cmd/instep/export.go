@@ -10,7 +10,7 @@ import (
 
 type exportCmd struct {
 	modelFlags
-	Out string `short:"o" required:"" help:"The folder to write to." placeholder:"DIR"`
+	Out string `path:"" short:"o" required:"" help:"The folder to write to." placeholder:"DIR"`
 }
 
 // exported is the result of export. Files has the module first.

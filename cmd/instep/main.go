@@ -7,14 +7,12 @@ import (
 	"errors"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"instep"
-	"instep/internal/engine/process/deploy"
 )
 
 // commands is the command line. Each command is a type with
@@ -77,7 +75,7 @@ func main() {
 	if err == nil {
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		call.BindTo(ctx, (*context.Context)(nil))
-		if err = actForUser(call); err == nil {
+		if err = enterFolder(call); err == nil {
 			err = call.Run(out)
 		}
 		stop()
@@ -87,21 +85,4 @@ func main() {
 		out.Progress("Run \"%s --help\" for the usage.", cmp.Or(bad.Context.Selected(), parser.Model.Node).FullPath())
 	}
 	os.Exit(int(exit))
-}
-
-// actForUser makes root the owner of the folder that a command has named, before the command touches it.
-func actForUser(call *kong.Context) error {
-	for _, flag := range call.Flags() {
-		if flag.Name == "dir" && flag.Set {
-			dir, err := filepath.Abs(flag.Target.String())
-			if err == nil {
-				err = deploy.ActForUser(dir)
-			}
-			if deploy.ActsForUser() {
-				flag.Target.SetString(dir) // That user may be unable to enter the current folder.
-			}
-			return err
-		}
-	}
-	return nil
 }

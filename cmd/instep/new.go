@@ -13,7 +13,7 @@ import (
 const starter = "tickets"
 
 type newCmd struct {
-	Dir  string `arg:"" help:"The folder to make. It may exist if it is empty."`
+	Dir  string `path:"" arg:"" help:"The folder to make. It may exist if it is empty."`
 	From string `default:"tickets" enum:"tickets,kv,lock,ledger,register,replicated,ring,echo,termination,commit,paxos" placeholder:"NAME" help:"The bundled design to copy: tickets (the default), kv, lock, ledger, register or replicated; or, in plain PlusCal, ring, echo, termination, commit or paxos."`
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 type planCmd struct {
-	Design   string `arg:"" help:"A design's folder or .tla file."`
-	Machines string `arg:"" help:"The file that names the machines."`
+	Design   string `path:"" arg:"" help:"A design's folder or .tla file."`
+	Machines string `path:"" arg:"" help:"The file that names the machines."`
 	deployFlags
 }
 

@@ -16,9 +16,9 @@ import (
 )
 
 type proposeCmd struct {
-	Design string   `arg:"" help:"The design's folder or .tla file."`
-	Config string   `help:"The .cfg file that has the constants. The default is the module's own." placeholder:"FILE"`
-	Lib    []string `help:"A folder to search for modules." placeholder:"DIR" sep:"none"`
+	Design string   `path:"" arg:"" help:"The design's folder or .tla file."`
+	Config string   `path:"" help:"The .cfg file that has the constants. The default is the module's own." placeholder:"FILE"`
+	Lib    []string `path:"" help:"A folder to search for modules." placeholder:"DIR" sep:"none"`
 	Write  bool     `help:"Write the settings to instep.toml, which must not exist yet."`
 }
 

@@ -34,8 +34,8 @@ func (c *rotatePasswordCmd) Run(ctx context.Context, out *Output) error {
 
 type rotateCertificateCmd struct {
 	folderFlag
-	Cert   string `and:"own" xor:"shown" placeholder:"FILE" help:"A certificate of your own, to show to clients."`
-	Key    string `and:"own" placeholder:"FILE" help:"Its private key."`
+	Cert   string `path:"" and:"own" xor:"shown" placeholder:"FILE" help:"A certificate of your own, to show to clients."`
+	Key    string `path:"" and:"own" placeholder:"FILE" help:"Its private key."`
 	Name   string `help:"The name that clients expect in it (default: each machine's address)."`
 	Revert bool   `xor:"shown" help:"Show clients the cluster's certificate again, in place of yours."`
 }

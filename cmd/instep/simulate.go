@@ -17,7 +17,7 @@ import (
 )
 
 type simulateCmd struct {
-	Design        string   `arg:"" help:"The design's folder or .tla file."`
+	Design        string   `path:"" arg:"" help:"The design's folder or .tla file."`
 	Seeds         *uint32  `placeholder:"N" help:"How many seeds to run (default: 100, or 1 with --seed)."`
 	Seed          *uint64  `placeholder:"N" help:"Begin at this seed, and not at 1. A single seed prints all that happens in it."`
 	Replicas      uint16   `placeholder:"N" help:"Nodes in the group, if not as many as instep.toml says."`
@@ -25,7 +25,7 @@ type simulateCmd struct {
 	Extremes      bool     `default:"true" negatable:"" help:"Let some seeds send extreme values, such as the largest integer."`
 	SkipInvariant []string `placeholder:"NAME" help:"Leave out an invariant that holds only within the model's bounds."`
 	SkipMacros    bool     `help:"Do not hold the resources against the design's own mapping macros."`
-	Lib           []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
+	Lib           []string `path:"" placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Workers       uint16   `placeholder:"N" help:"How many seeds run at once. The default is one for each core."`
 }
 

@@ -8,9 +8,9 @@ import (
 )
 
 type splitCmd struct {
-	Design  string   `arg:"" help:"A design's folder or .tla file."`
-	Config  []string `placeholder:"FILE" sep:"none" help:"Use the bounds of this .cfg file, not the design's own. May be repeated."`
-	Lib     []string `placeholder:"DIR" sep:"none" help:"Also look for modules here."`
+	Design  string   `path:"" arg:"" help:"A design's folder or .tla file."`
+	Config  []string `path:"" placeholder:"FILE" sep:"none" help:"Use the bounds of this .cfg file, not the design's own. May be repeated."`
+	Lib     []string `path:"" placeholder:"DIR" sep:"none" help:"Also look for modules here."`
 	Workers uint     `placeholder:"N" help:"Threads to explore with (default: one for each core)."`
 	limitFlags
 	Compare bool `help:"Compare the two models even if the design declares no split."`

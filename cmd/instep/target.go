@@ -15,7 +15,7 @@ import (
 
 // targetFlag says which description the clients of load, chaos and judge follow.
 type targetFlag struct {
-	Design string `placeholder:"DESIGN" help:"Draw requests from this design's commands or types, and take its specification. The default is the cluster's own design."`
+	Design string `path:"" placeholder:"DESIGN" help:"Draw requests from this design's commands or types, and take its specification. The default is the cluster's own design."`
 }
 
 // target describes the cluster in a folder.

@@ -19,13 +19,13 @@ const self = "/proc/self/exe"
 
 // folderFlag names a cluster.
 type folderFlag struct {
-	Dir string `required:"" placeholder:"D" help:"The cluster's folder."`
+	Dir string `path:"" required:"" placeholder:"D" help:"The cluster's folder."`
 }
 
 // deployFlags is what the commands that put a design into a cluster folder share.
 type deployFlags struct {
 	folderFlag
-	Lib       []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
+	Lib       []string `path:"" placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Unchecked bool     `help:"Do not require that the design's checks and splits pass."`
 	NoSplit   bool     `help:"Ignore cuts, and make each durable write wait for its own flush."`
 }
@@ -40,7 +40,7 @@ func (d deployFlags) options(design string, plan deploy.Plan, out *Output) (o cl
 }
 
 type upCmd struct {
-	Design string `arg:"" optional:"" help:"A design's folder or .tla file. Without it, the cluster keeps its design."`
+	Design string `path:"" arg:"" optional:"" help:"A design's folder or .tla file. Without it, the cluster keeps its design."`
 	deployFlags
 	Groups   *int          `placeholder:"N" help:"Independent copies of the design (default: 1)."`
 	Replicas *int          `placeholder:"N" help:"Nodes in each group (default: the design's)."`

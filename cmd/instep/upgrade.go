@@ -13,7 +13,7 @@ import (
 )
 
 type upgradeCmd struct {
-	Design string `arg:"" optional:"" help:"The folder or .tla file of the design to change to."`
+	Design string `path:"" arg:"" optional:"" help:"The folder or .tla file of the design to change to."`
 	deployFlags
 	Reverse   bool          `help:"In place of a design: go back to the one before the last upgrade, finished or not."`
 	Stop      bool          `help:"Change all hosts at once. Clients are not served meanwhile."`

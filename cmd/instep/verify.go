@@ -29,8 +29,8 @@ import (
 // recordingFlags say which recording is read, and with which design.
 type recordingFlags struct {
 	folderFlag
-	Design string   `placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
-	Lib    []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
+	Design string   `path:"" placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
+	Lib    []string `path:"" placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Redact bool     `help:"Leave recorded keys and values out."`
 
 	// These are set by open.
@@ -68,7 +68,7 @@ type verifyCmd struct {
 	Invariant  []string `sep:"none" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
 	Lost       *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
 	SkipMacros bool     `help:"Hold resources to the real ones' rules only, and do not execute the design's own mapping macros."`
-	HTML       string   `name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
+	HTML       string   `path:"" name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
 	Workers    int      `placeholder:"N" help:"How many cores to use. The default is all."`
 
 	Replay bool   `help:"On several machines, fetch all that the hosts keep and replay it here, instead of asking their checkers."`

@@ -15,23 +15,14 @@ func (s *server) handleSecret(mux *http.ServeMux) error {
 		return err
 	}
 	mux.Handle("GET "+admin.SecretKeyPath, endpoint(func(context.Context, struct{}) ([]byte, error) { return key.Public(), nil }))
-	mux.Handle("POST "+admin.SecretPath, endpoint(func(ctx context.Context, c admin.SecretChange) (bool, error) {
+	mux.Handle("POST "+admin.SecretPath, endpoint(func(_ context.Context, c admin.SecretChange) (bool, error) {
 		secret, err := key.Open(s.machine.Cluster, c)
 		if err != nil {
 			return false, err
 		}
-		if _, err := s.machine.Edit(func(file *deploy.Cluster) error { return file.TakeSecret(secret, c.Stage) }); err != nil {
-			return false, err
-		}
-		// Links and this endpoint follow the file. Hints are too many to look at it for each.
-		return true, s.doEvenIfWaiting(ctx, func() {
-			inForce := *s.config.Cluster
-			inForce.Secret = inForce.Current().Secret
-			s.config.Cluster = &inForce
-			if s.gossip != nil {
-				s.gossip.Reconfigure(&inForce)
-			}
-		})
+		// Links, hints and this endpoint follow the file.
+		_, err = s.machine.Edit(func(file *deploy.Cluster) error { return file.TakeSecret(secret, c.Stage) })
+		return err == nil, err
 	}))
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"instep/internal/engine/process/deploy"
 )
 
 // target gives the file that a backup of this name is to become, which for a link is the file behind it.
@@ -43,7 +45,7 @@ func target(name, clusterDir string) (string, error) {
 }
 
 func realPath(name string) (string, error) {
-	name, err := filepath.Abs(name)
+	name, err := deploy.Absolute(name)
 	if err != nil {
 		return "", err
 	}

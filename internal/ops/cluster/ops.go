@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"instep"
+	"instep/internal/engine/process/deploy"
 )
 
 // addOpsFiles puts the systemd unit and the alert rules in a folder.
@@ -20,6 +21,6 @@ func addOpsFiles(dir string) error {
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(dir, name), text, 0o600)
+		return deploy.WriteFile(filepath.Join(dir, name), text, 0o600)
 	})
 }

@@ -27,7 +27,7 @@ func Prepare(ctx context.Context, o Options) (*Folder, error) {
 
 // prepare leaves the folder with a cluster file and the design's binary, and locked against other tools.
 func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err error) {
-	o.Dir, err = filepath.Abs(o.Dir)
+	o.Dir, err = deploy.Absolute(o.Dir)
 	if err != nil {
 		return nil, nil, err
 	}

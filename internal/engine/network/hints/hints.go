@@ -131,11 +131,15 @@ const (
 	kindEditions             // triples of group, leader and edition
 )
 
+// secretEvery is how often the cluster file is looked at for a new secret.
+const secretEvery = 200 * time.Millisecond
+
 // Gossip keeps a Table in step with those of the other hosts.
 type Gossip struct {
 	table   *Table
 	self    int
 	cluster atomic.Pointer[deploy.Cluster]
+	secret  atomic.Pointer[string]
 	socket  *net.UDPConn
 	load    chan balance.Report        // to be sent
 	loads   []atomic.Pointer[heard]    // by host
@@ -158,17 +162,31 @@ func Spread(t *Table, c *deploy.Cluster, host int, addr string, own func() Ailme
 		return nil, err
 	}
 	g.cluster.Store(c)
+	g.secret.Store(&c.Secret)
 	g.addrs = make([]atomic.Pointer[resolved], len(c.Hosts))
 	g.own = own
 	g.hosts = make([]watched, len(c.Hosts))
 	g.done.Go(g.watch)
 	g.done.Go(g.receive)
 	g.done.Go(g.speak)
+	go g.followSecret() // Close must not wait for a disk
 	return g, nil
 }
 
 // Reconfigure takes the hosts' addresses and generations from a newer cluster file.
 func (g *Gossip) Reconfigure(c *deploy.Cluster) { g.cluster.Store(c) }
+
+// followSecret takes the secret from the cluster file now and then. Hints are too many to look there for each.
+func (g *Gossip) followSecret() {
+	for ticks := time.Tick(secretEvery); ; {
+		g.secret.Store(&g.cluster.Load().Current().Secret)
+		select {
+		case <-g.stop:
+			return
+		case <-ticks:
+		}
+	}
+}
 
 // Close stops the exchange.
 func (g *Gossip) Close() {
@@ -288,7 +306,7 @@ func (g *Gossip) seal(kind byte, payload []byte) []byte {
 }
 
 func (g *Gossip) mac(b []byte) []byte {
-	h := hmac.New(sha256.New, []byte("hints "+g.cluster.Load().Secret))
+	h := hmac.New(sha256.New, []byte("hints "+*g.secret.Load()))
 	h.Write(b)
 	return h.Sum(nil)[:macSize]
 }

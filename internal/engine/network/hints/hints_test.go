@@ -109,3 +109,31 @@ func TestForeignAndReplacedHostsAreIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostFollowsASecretThatAnotherProcessSaved(t *testing.T) {
+	planned := cluster(t)
+	planned.Dir = t.TempDir()
+	if err := planned.Save(); err != nil {
+		t.Fatal(err)
+	}
+	before, err := deploy.Load(planned.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	early := start(t, before, 0)
+	after, err := before.Edit(func(c *deploy.Cluster) error {
+		c.Secret = "1.new"
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	late := start(t, after, 1)
+	for term, end := int64(1), time.Now().Add(20*time.Second); early.table.sum() == NewTable(planned.Groups).sum(); term++ {
+		if time.Now().After(end) {
+			t.Fatal("the host still has the ended secret")
+		}
+		late.table.Announce(0, 1, term)
+		time.Sleep(10 * time.Millisecond)
+	}
+}

@@ -172,7 +172,7 @@ func (c *Cluster) GroupOf(slot int) int { return slot * c.Groups / Slots }
 
 // Load reads the cluster file in dir.
 func Load(dir string) (*Cluster, error) {
-	dir, err := filepath.Abs(dir)
+	dir, err := Absolute(dir)
 	if err != nil {
 		return nil, err
 	}

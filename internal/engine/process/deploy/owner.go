@@ -83,7 +83,7 @@ func (i *identity) lookUpGroups() error {
 // ActForUser makes a tool that root has started the owner of a cluster's folder, if that is another user.
 // From then on it reaches root's own files only through AsOperator.
 func ActForUser(dir string) error {
-	dir, err := filepath.Abs(dir)
+	dir, err := Absolute(dir)
 	if err != nil {
 		return err
 	}

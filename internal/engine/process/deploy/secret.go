@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -61,22 +62,29 @@ func ageOf(secret string) int {
 	return age
 }
 
-// SoundSecret gives a secret that no replaced machine has had: the cluster's own, or else a new one.
+// compareSecrets ranks secrets, so that all machines settle two rival changes alike.
+func compareSecrets(a, b string) int {
+	return cmp.Or(cmp.Compare(ageOf(a), ageOf(b)), cmp.Compare(a, b))
+}
+
+// SoundSecret gives a secret that no replaced machine has had: the highest that the cluster accepts, or else a new one.
 func (c *Cluster) SoundSecret() string {
-	if ageOf(c.Secret) >= c.Replacements() {
-		return c.Secret
+	if highest := slices.MaxFunc(append([]string{c.Secret}, c.OtherSecrets...), compareSecrets); ageOf(highest) >= c.Replacements() {
+		return highest
 	}
 	return fmt.Sprint(c.Replacements(), ".", rand.Text())
 }
 
 // TakeSecret takes one stage of the change to a secret. A stage may be repeated.
+// A machine never goes down to a lower secret, and drops only those below one that all show.
+// So whatever one machine shows, all accept, however rival changes are interleaved.
 func (c *Cluster) TakeSecret(secret string, stage SecretStage) error {
 	others := slices.DeleteFunc(slices.Clone(c.OtherSecrets), func(s string) bool { return s == secret })
 	switch {
 	case secret == c.Secret && stage == OnlySecret:
-		c.OtherSecrets = nil
+		c.OtherSecrets = slices.DeleteFunc(others, func(s string) bool { return compareSecrets(s, secret) < 0 })
 	case secret == c.Secret:
-	case ageOf(secret) < ageOf(c.Secret):
+	case compareSecrets(secret, c.Secret) < 0:
 		return errors.New("the cluster has a later secret")
 	case stage == AcceptSecret:
 		c.OtherSecrets = append(others, secret)

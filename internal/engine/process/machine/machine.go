@@ -40,7 +40,11 @@ func Open(dir string) (Machine, error) {
 // the cluster's user, and outlives a hangup or a closed output. It has no settings that a signal could reload.
 func Enter(dir string) (Machine, error) {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-	if err := deploy.BecomeUser(dir); err != nil {
+	dir, err := deploy.Absolute(dir) // that user may be unable to enter the current folder
+	if err == nil {
+		err = deploy.BecomeUser(dir)
+	}
+	if err != nil {
 		return Machine{}, err
 	}
 	return Open(dir)
