@@ -14,10 +14,15 @@
 **Cost.** The two writes of a flush no longer overlap. One ticket took 1.44, 1.92 and 1.86 ms, against 4.26, 1.57 and 1.78 before, in alternate runs on a busy machine. The ratchet passes unchanged.
 A busy host of a design that arms no witness now wakes a thread for each flush, which was not measured.
 
-**What is still refused.** These cuts leave the same bytes as rot in two files, and are refused:
+**A second cause.** A cut could garble a shadow and also the next segment's file, which leaves the same bytes as rot in two files. That was refused in 19 of 4,000 simulated cuts, and the test had an exemption for it.
+Recovery cannot tell the two apart, so the host no longer makes both writes at once:
 
-- One that garbles a shadow and also the next segment's file, which another thread was making. That was 1 of 200 simulated cuts. Making the file under another name would narrow this, but its header is written beside a flush too.
-- By the code, one that garbles both writes of a busy host in the run that `--revive` began, and a second cut while recovery replaces the shadows.
+- A new segment is filled under a name that no reader looks at, and renamed once it is durable. With this alone, 31 of those cuts were still refused.
+- A host whose design would be refused writes a segment's header only between two flushes. Its segment may grow by what arrives during one flush.
+- `--revive` waives one start's refusal. It used to clear the design's needs, so that a busy host submitted both writes at once for the rest of that run. This was found by reading, and has no test of its own.
 
-**Tests,** in `host`. `TestAGarbledFlushIsNotRefused` and `TestAShadowMendsTheLastPageAndGoesAtAStop` failed before the fix. `TestNoiseIsRefusedUnlessBothShadowsShowThatNoFlushEndedInIt` spoils the proof in five ways.
-`TestAGarbledShadowBesideAGarbledNewSegmentIsNotRefused` is the known issue.
+Then none of the 4,000 was refused. Half of them had a second cut in the recovery. The cost is a rename and an open for each segment, off the host's loop, and was not measured.
+
+**Tests,** in `host`. `TestAGarbledFlushIsNotRefused` has 400 of those cuts and no exemption. It failed before each of the fixes, as `TestAShadowMendsTheLastPageAndGoesAtAStop` did before the first.
+`TestNoiseIsRefusedUnlessBothShadowsShowThatNoFlushEndedInIt` spoils the proof in five ways.
+The known issue's test wrote noise into both files, and asked for a start. That could hide an acknowledged flush, so `TestNoiseInAShadowAndInTheNextSegmentIsRefused` now requires the refusal.

@@ -47,9 +47,7 @@ func (s *server) openDisk() error {
 	}
 	s.config.Receipt = receipt
 	s.closers = append(s.closers, func() { _ = receipt.Close() }) // the log has flushed it
-	if hasConsent := os.Remove(m.Consent(id)) == nil; hasConsent {
-		s.config.Needs = wal.Need{}
-	}
+	s.config.Needs.Waived = os.Remove(m.Consent(id)) == nil
 	return nil
 }
 

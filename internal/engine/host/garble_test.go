@@ -13,7 +13,6 @@ import (
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
-	"instep/internal/selftest/known"
 	"instep/runtime/node"
 )
 
@@ -70,30 +69,31 @@ func TestAShadowMendsTheLastPageAndGoesAtAStop(t *testing.T) {
 }
 
 // A design that cannot know a loss must not be refused for what a power cut does to a write that nobody was promised.
-// Only a cut that garbles both a shadow and the next segment's file leaves no proof of that.
+// That goes for a second cut too, in the recovery.
 func TestAGarbledFlushIsNotRefused(t *testing.T) {
 	t.Parallel()
-	for n := range 200 {
+	for n := range 400 {
 		r := newRig(t, uint64(n), 1, 1, node.KindLink)
 		r.options.Retain = 64 << 10
 		m := r.Machines[0]
 		m.Disk.Garbles = true
+		r.adjust = func(cfg *host.Config) { cfg.Needs = wal.Need{Latest: true} }
 		m.Start()
 		r.add(0, 1)
 		c := r.clients[0]
-		for m.CrashAt(1+n, true); m.Host != nil; r.Run(time.Millisecond) {
+		for m.CrashAt(1+n%200, true); m.Host != nil; r.Run(time.Millisecond) {
 			for range r.Rand.IntN(2 << r.Rand.IntN(11)) {
 				c.add(1)
 			}
 		}
 		r.Err = nil
-		view, viewErr := record.ReadShadows(m.Disk)
-		folder, err := record.List(m.Disk)
-		if err := errors.Join(viewErr, err); err != nil {
-			t.Fatal(err)
+		r.adjust = func(cfg *host.Config) { cfg.Needs = wal.Need{Data: true, Latest: true} }
+		if n >= 200 {
+			m.CrashAt(1+r.Rand.IntN(30), true)
+			m.Start()
+			m.PowerCut()
+			r.Err = nil
 		}
-		isUnprovable := view.Last == nil && len(folder.Segments) < len(folder.Numbers)
-		r.adjust = func(cfg *host.Config) { cfg.Needs = wal.Need{Data: true, Latest: !isUnprovable} }
 		r.requireRecovery(t, n, true, c.answers[len(c.answers)-1])
 	}
 }
@@ -188,7 +188,8 @@ func TestNoFlippedBitGoesUnnoticedBesideTheShadows(t *testing.T) {
 	}
 }
 
-func TestAGarbledShadowBesideAGarbledNewSegmentIsNotRefused(t *testing.T) {
+// No power cut leaves this. The lost shadow may have been that of a flush which ended in the next segment.
+func TestNoiseInAShadowAndInTheNextSegmentIsRefused(t *testing.T) {
 	r, m := needy(t)
 	m.PowerCut()
 	_, in, _ := r.scan(m.Disk)
@@ -201,11 +202,8 @@ func TestAGarbledShadowBesideAGarbledNewSegmentIsNotRefused(t *testing.T) {
 	copy(files[older], noise)
 	files[record.SegmentName(in.Segment.Number+1)] = []byte(noise)
 	m.Disk.Restore(files)
-	m.Start()
-	refusal := r.Err
-	r.Err = nil
-	if refusal != nil && !errors.Is(refusal, wal.ErrLostData) {
-		t.Fatal(refusal)
+	if m.Start(); m.Host != nil || !errors.Is(r.Err, wal.ErrLostData) {
+		t.Fatalf("the start gave %v", r.Err)
 	}
-	known.Issue(t, "a-mended-log-is-refused", refusal)
+	r.Err = nil
 }

@@ -14,6 +14,8 @@ type Need struct {
 	Data bool
 	// Latest rules out a disk that is known to have lost flushed steps: by damage, by the witness or by the receipt.
 	Latest bool
+	// Waived lets this one start go on without either. The next will need them again.
+	Waived bool
 }
 
 // ErrLostData is the cause of Open's error for a disk that does not meet Config.Needs.
@@ -23,6 +25,8 @@ func (r *recovery) checkNeeds() error {
 	isEmpty := r.reader == nil || slices.ContainsFunc(r.rebuilt, func(n rebuilt) bool { return n.lost && !n.begun })
 	looksDamaged := !r.vouched && (r.end == record.Damaged || r.end == record.Shortened)
 	switch {
+	case r.Needs.Waived:
+		return nil
 	case r.Needs.Data && isEmpty:
 		return fmt.Errorf("a node's data is missing, and %w", ErrLostData)
 	case !r.Needs.Latest || r.reader == nil:

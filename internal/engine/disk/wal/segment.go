@@ -95,6 +95,9 @@ func (l *Log) prepare() {
 
 // spareFree reports whether the log can move to the next segment.
 func (l *Log) spareFree() bool {
+	if l.Needs.Latest && l.flush.running {
+		return false // a power cut could garble the header beside that flush's shadow; see isTorn
+	}
 	return l.spareSize > 0 && !l.spare.running && l.err == nil && len(l.filling.runs) < record.TailRuns
 }
 
@@ -108,7 +111,7 @@ func (w *pacedWriter) zero(size int64) (err error) {
 }
 
 func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error) {
-	f, _, err := create(disk, record.SegmentName(number), func(w *pacedWriter) error {
+	return blankSegment(disk, retiredPrefix+"new", number, func(w *pacedWriter) error {
 		if !zeroed {
 			if err := w.file.Allocate(size); !errors.Is(err, errors.ErrUnsupported) {
 				return err
@@ -116,27 +119,24 @@ func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error)
 		}
 		return w.zero(size)
 	})
-	if err != nil {
-		return nil, err
-	}
-	if err := disk.SyncDir(); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
 }
 
 // reuseSegment gives a retired segment a new number, once the place of its header is blank on disk.
 func reuseSegment(disk Disk, retired string, number int, head int64) (File, error) {
-	f, _, err := create(disk, retired, func(w *pacedWriter) error {
-		return w.zero(toPageEnd(head))
-	})
+	return blankSegment(disk, retired, number, func(w *pacedWriter) error { return w.zero(toPageEnd(head)) })
+}
+
+// blankSegment writes a file under a name that no reader looks at, since a power cut may garble it, and then gives it a number.
+func blankSegment(disk Disk, name string, number int, blank func(*pacedWriter) error) (File, error) {
+	f, _, err := create(disk, name, blank)
 	if err != nil {
 		return nil, err
 	}
-	if err := rename(disk, retired, record.SegmentName(number)); err != nil {
-		return nil, errors.Join(err, f.Close())
+	// It is opened again, so that its errors have its new name.
+	if err := errors.Join(f.Close(), rename(disk, name, record.SegmentName(number))); err != nil {
+		return nil, err
 	}
-	return f, nil
+	return disk.Write(record.SegmentName(number))
 }
 
 // rename gives a file another name, durably.
