@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -77,6 +78,41 @@ func TestAnOldDiskThatItsReceiptGoesBeyondIsNoPass(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "rollback-alone-receipt-rebooted")
 	r.expect(defaults, verify.Gaps, "less log than it is known to have written")
+}
+
+func TestAReceiptOfAnEarlierLogIsAGapOnlyIfItsBlockWasNotChecked(t *testing.T) {
+	t.Parallel()
+	r, before := simulate(t, "wipe-receipt-stale"), simulate(t, "wipe-receipt-before")
+	for _, copied := range []uint64{whole, before.clockAt(1, 0.5)} {
+		k := keeperOf(r, 1)
+		k.add(before, 1, copied, mirror.Sealed)
+		k.add(r, 1, whole, mirror.Unavailable)
+		k.eachWay(r, defaults, func(got *verify.Result) bool {
+			if copied == whole {
+				return got.Result == verify.Pass
+			}
+			return got.Result == verify.Gaps && strings.Contains(got.String(), "less log than it is known to have written")
+		})
+	}
+}
+
+// A checker is away, and a host then loses its power for 3 s, or its disk.
+func TestAFaultOfAHostSoonAfterItsCheckersIsNoGap(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	for _, scenario := range []string{"power-long", "wipe"} {
+		r, before, k, _ := losing(t, scenario)
+		k.parts[1][0] = k.add(before, 1, before.clockAt(1, 0.5), mirror.Sealed).set(wasBehind)
+		k.parts[1] = k.parts[1][:2]
+		switch got := r.run(k.beside(r), defaults); got.Result {
+		case verify.Gaps:
+			wrong = errors.Join(wrong, fmt.Errorf("%s: %v", scenario, got))
+		case verify.Fail:
+			t.Error(got)
+		case verify.Pass:
+		}
+	}
+	known.Issue(t, "a-fault-after-its-checkers-gives-a-gap", wrong)
 }
 
 // The receipt has gone back too. No file differs from that of a power cut at the moment at which the old disk was copied.

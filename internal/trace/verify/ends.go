@@ -362,6 +362,9 @@ func (c *cursor) judgeEnd(w *record.Witness) error {
 		}
 	}
 	receipt := c.idleReceipt()
+	if receipt != nil && receipt.Log != r.Segment.Log && c.checked.isPast(*receipt, r.Clock) {
+		receipt = nil
+	}
 	c.loss = nil
 	switch {
 	case end == record.Damaged:

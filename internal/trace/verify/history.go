@@ -44,6 +44,18 @@ func (h history) with(p place) history {
 	return append(others[max(len(others)+1-maxBranches, 0):], p)
 }
 
+// isPast reports whether a receipt is of no more use against a log that ends at a clock: the history has gone through
+// the receipt's block, in another log, and left that log before then. What that took was judged where it happened.
+func (h history) isPast(receipt record.Receipt, end uint64) bool {
+	var left uint64
+	for _, p := range h {
+		if p.Log == receipt.Log {
+			left = max(left, p.Clock)
+		}
+	}
+	return 0 < left && receipt.Clock <= left && left < end
+}
+
 // reach is the position up to which a folder's log is in the history.
 func (h history) reach(folder *record.Folder) int64 {
 	for i, s := range slices.Backward(folder.Segments) {

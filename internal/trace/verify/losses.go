@@ -242,6 +242,9 @@ func (n *node) rejoin() {
 // hostBoot notes that the node's process has started, perhaps without the end of its log.
 func (n *node) hostBoot(s *record.Segment) {
 	p := n.host.part
+	if b := s.Boot; b.OtherLog != 0 && n.host.checked.isPast(record.Receipt{Log: b.OtherLog, Clock: b.Flushed}, s.Clock) {
+		s = withoutReceipt(*s)
+	}
 	b := s.Boot
 	n.boot = nil
 	n.logEnd = s.Clock
@@ -279,6 +282,14 @@ func (n *node) hostBoot(s *record.Segment) {
 	g.Unwatched = g.isHarmless() && b.End != record.Stopped && p.wasUnwatched(s.Clock)
 	n.lose(n.keep(g))
 	n.hasForgotten = n.hasForgotten || g.tookFlushed()
+}
+
+// withoutReceipt gives a header as if its host had found no receipt.
+func withoutReceipt(s record.Segment) *record.Segment {
+	s.Boot = new(*s.Boot)
+	s.Boot.Refuted = false
+	s.Boot.Flushed = 0
+	return &s
 }
 
 // knownLoss is the last loss that an earlier check found.

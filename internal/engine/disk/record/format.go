@@ -131,6 +131,9 @@ type Boot struct {
 	Refuted bool `json:"refuted,omitempty"`
 	// Flushed is the clock of the receipt's block, if the log lacks that.
 	Flushed uint64 `json:"flushed,omitempty"`
+	// OtherLog is the receipt's log, if that is another one, and nothing else refutes this. A release that keeps no
+	// receipt may have gone on to this log since.
+	OtherLog uint64 `json:"other_log,omitempty"`
 	// Salvaged says that recovery stepped over damage, so the segments before this one are to be deleted.
 	Salvaged bool `json:"salvaged,omitempty"`
 	// Lost lists the slots whose nodes went back to an earlier state, or to none.

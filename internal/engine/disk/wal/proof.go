@@ -16,6 +16,7 @@ type proof struct {
 	receipted *record.Receipt // nil without a receipt
 	written   int64           // the log once reached this position, by a checkpoint or a later block
 	forked    bool            // it lacks the place of a whole checkpoint
+	gainsaid  bool            // its witness names a block that it lacks
 	diverged  bool            // it has another block in the receipt's place
 }
 
@@ -30,6 +31,7 @@ func (r *recovery) judgeEnd() (err error) {
 			return err
 		}
 	}
+	r.gainsaid = r.seen != nil && !r.vouched
 	r.vouched = r.vouched && !r.isShort() && !r.isBehindReceipt()
 	if r.end == record.Damaged && r.isTorn() {
 		r.end = record.Holed

@@ -11,7 +11,6 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
-	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -67,8 +66,8 @@ func TestTheReceiptShowsAnOldDiskAfterAReboot(t *testing.T) {
 	expect("the longer history that was given up", rebooted(t, "data", latest), wal.ErrLostData)
 }
 
-// isRefuted starts a log again, and reports whether its boot says that flushed blocks are gone.
-func isRefuted(t *testing.T, folder string) bool {
+// nextBoot starts a log again, and gives what its header says of that.
+func nextBoot(t *testing.T, folder string) *record.Boot {
 	if err := rebooted(t, folder, wal.Need{}); err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +75,7 @@ func isRefuted(t *testing.T, folder string) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return found.Segments[len(found.Segments)-1].Boot.Refuted
+	return found.Segments[len(found.Segments)-1].Boot
 }
 
 // withoutReceipt writes a log and leaves the receipt as it was, as release 262fd4c does.
@@ -89,21 +88,24 @@ func TestADiskFromBeforeReceiptsIsRefuted(t *testing.T) {
 	if err := errors.Join(os.WriteFile("receipt", nil, 0o600), withoutReceipt(t, "first"), rebooted(t, "second", wal.Need{}, []byte("b"))); err != nil {
 		t.Fatal(err)
 	}
-	if !isRefuted(t, "first") {
+	if !nextBoot(t, "first").Refuted {
 		t.Error("a disk that had been replaced came back, and passed for the latest")
 	}
 }
 
-func TestADiskThatWasReplacedWithoutReceiptsIsNotRefuted(t *testing.T) {
+// Only a checker can tell this from a disk that has come back, so the boot says what it needs for that.
+func TestABootNamesTheLogOfAReceiptThatIsNotItsOwn(t *testing.T) {
 	t.Chdir(t.TempDir())
 	if err := errors.Join(rebooted(t, "first", wal.Need{}, []byte("b")), withoutReceipt(t, "second")); err != nil {
 		t.Fatal(err)
 	}
-	var wrong error
-	if isRefuted(t, "second") {
-		wrong = errors.New("the receipt of the disk before refutes the latest")
+	first, err := record.List(os.DirFS("first"))
+	if err != nil {
+		t.Fatal(err)
 	}
-	known.Issue(t, "a-stale-receipt-gives-a-false-gap", wrong)
+	if boot := nextBoot(t, "second"); !boot.Refuted || boot.OtherLog != first.Segments[0].Log {
+		t.Errorf("%+v", boot)
+	}
 }
 
 func TestAGarbledPageLeavesTheReceipt(t *testing.T) {

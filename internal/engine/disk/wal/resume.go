@@ -15,6 +15,9 @@ func (r *recovery) resume() error {
 	if r.receipted != nil && (r.reader == nil || r.isBehindReceipt()) {
 		boot.Flushed = r.receipted.Clock
 	}
+	if w := r.receipted; w != nil && r.reader != nil && w.Log != r.reader.Segment.Log && !r.gainsaid && !r.isShort() {
+		boot.OtherLog = w.Log
+	}
 	if r.vouched && !r.endsCleanly() {
 		boot.End = record.Open // what follows the witness's block was never promised
 	}

@@ -88,6 +88,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	next, isUpgraded := *design, map[int]bool{}
 	next.Schema = new(*design.Schema)
 	next.Schema.Hash = "next"
+	keepsReceipts := strings.Contains(scenario, "receipt")
 	c := sim.NewWorld(1).NewCluster(file, func(cfg *host.Config) {
 		cfg.Design, cfg.Options, cfg.Log = design, options, slog.New(slog.DiscardHandler)
 		if isUpgraded[cfg.Host] {
@@ -97,7 +98,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			cfg.Design = miscompiled[plant.Bug]
 			cfg.Design.Schema.Hash = design.Schema.Hash // or the hosts would refuse each other
 		}
-		if strings.Contains(scenario, "receipt") {
+		if keepsReceipts {
 			cfg.Receipt, err = wal.OpenReceipt(fmt.Sprint(os.Args[1], "/receipt", cfg.Host))
 			check(err)
 		}
@@ -186,6 +187,12 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		restart(second, second.PowerCut)
 	case "wipe":
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
+	case "wipe-receipt-stale":
+		// A release that keeps no receipt runs on the new disk, and then this one again.
+		keepsReceipts = false
+		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
+		keepsReceipts = true
+		restart(second, second.Stop)
 	case "wipe-trimmed":
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
 		c.Run(50 * time.Second)
@@ -222,7 +229,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		pass()
 	case "rollback-before":
 		pass()
-	case "wipe-before", "power-before":
+	case "wipe-before", "wipe-receipt-before", "power-before":
 	case "deep-before", "deep":
 		// The log has several segments when the disk goes back to an old one.
 		restart(second, second.Stop)
