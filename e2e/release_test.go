@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,6 +21,11 @@ import (
 )
 
 var recordRelease = flag.Bool("record-release", false, "add this release's cluster folder to testdata/releases")
+
+var checkReleases = flag.Bool("check-releases", false, "bring today's store to the later releases' folders without --unchecked")
+
+// judgedReleases are those from whose store the change to today's passes its check.
+var judgedReleases = []string{"0.3.0.tar.gz", "262fd4c.tar.gz"}
 
 // What each release's folder holds: accounts, and one payment made under ONCE.
 const keptAccounts, payment = 200, 25
@@ -141,7 +147,11 @@ func openRelease(t *testing.T, archive, under string) {
 	case "a changed design":
 		edit(t, filepath.Join(source, "instep.toml"), "DeadBeats = '", "DeadBeats = '1 + ")
 	}
-	instep(t, 0, "up", source, "--dir", c.Dir, "--unchecked")
+	args := []string{"up", source, "--dir", c.Dir}
+	if !*checkReleases || under != "today's design" || !slices.Contains(judgedReleases, filepath.Base(archive)) {
+		args = append(args, "--unchecked")
+	}
+	instep(t, 0, args...)
 	c.requireWhole(t)
 }
 

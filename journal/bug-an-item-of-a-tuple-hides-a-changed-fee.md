@@ -8,9 +8,10 @@
 **Fix,** in `internal/checker/mixed`:
 
 - `stations.go` ties a sighting to the text. Wherever one edit flows into two operands of an expression, or into an operand of a statement, each of those must be seen with another value, at each call.
+  The body of a function or a map, and an item that a loop assigns, must differ for each key or round. A number that an edited condition sets flows on as a value.
 - A condition has no value to flow, so it must be seen in each part that the code under it computes. For that `influence.go` knows the positions of tuples, until `Tail` or `\o` moves them.
 
-**Tests.** Eight rows of `TestWhatIsSeenOfAnEditDoesNotHideTheRest`, which all passed the gate before. Each is now `incomplete`, and `unsafe` once the model makes the telling deposit.
+**Tests.** Eleven rows of `TestWhatIsSeenOfAnEditDoesNotHideTheRest`, which all passed the gate before. Each is now `incomplete`, and `unsafe` once the model makes the telling deposit.
 
 **What failed.** A part used to be named through any collections, so a changed item seemed to change its sequence's length, and `Append(log, n + 1)` would have been refused. Parts now have their depth.
 Requiring that `count` differs in `count := count + 2` needed a second request in the model, and shows nothing; it is left out.
@@ -18,4 +19,4 @@ A place must also differ from the whole old version, lest two edits cancel. That
 
 **Cost.** More harmless edits need a wider model or a waiver, such as a changed operand of `Max(0, x)` if `x` is never negative.
 
-**What is left.** One evaluation stands for all of one place, also for each round of a loop or each key of a function.
+**What is left.** [A condition over items without a position](bug-a-condition-is-seen-in-one-item-for-all.md). In a recursion, one evaluation of a place stands for all.

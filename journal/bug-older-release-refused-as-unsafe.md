@@ -23,4 +23,5 @@ The lists for 0.3.0 needed a second round: a longer search missed two limits of 
 **What failed.** I let old steps fill their ghosts with the new design's operators of the same name, so that the change from 0.2.0 could pass. The search then broke `TablesFollowTheLog`, since 0.2.0 keeps no `asked`, and the change was called unsafe again. That was taken out.
 
 **What is left.** So 0.2.0's store still needs `--unchecked`, after exit code 3. It differs from today's in about a thousand edits.
-`e2e/release_test.go`, which opens the releases' data, gives that flag for all of them: the check is the other test's.
+The search stops at `Workload.tla`, whose properties read a field `store` that 0.2.0's ghosts lack.
+`e2e/release_test.go`, which opens the releases' data, gives that flag for all of them in CI, since `up` searches at full effort. With `-check-releases` it leaves it out for 0.3.0 and the release after it. That has not been run yet.

@@ -24,6 +24,7 @@ type tracer struct {
 	causes   []cause
 	yields   *ir.Bound // the name that the Read around this statement binds
 	assigned *ir.Var   // by this statement
+	loops    int       // around it
 	sent     []*ir.Var
 	reached  map[target]*big.Int
 
@@ -197,9 +198,11 @@ func (t *tracer) block(body []ir.Stmt) {
 			t.names[s.Name] = given[0].and(given[1])
 			t.oneOf(func() {
 				t.causes = append(t.causes, cause{edits: t.names[s.Name].cause()})
+				t.loops++
 				for range mostRounds {
 					t.block(s.Body)
 				}
+				t.loops--
 			}, func() {})
 		}
 	}
@@ -211,12 +214,13 @@ func (t *tracer) onStatement(s ir.Stmt, outer route) (given []influence) {
 	t.route = t.goInto(outer, outer.to(s))
 	_, isLet := s.(*ir.Let)
 	t.assigned = nil
+	fillsItems := false
 	if assign, ok := s.(*ir.Assign); ok {
-		t.assigned = assign.Var
+		t.assigned, fillsItems = assign.Var, t.loops > 0 && len(assign.Path) > 0
 	}
 	for i, e := range operandsOf(s) {
 		if given = append(given, t.of(*e)); !isLet {
-			t.station(*e, given[i].flowing())
+			t.station(*e, given[i].flowing(), i == 0 && fillsItems)
 		}
 	}
 	return given
@@ -339,6 +343,9 @@ func (t *tracer) valueOf(v *ir.Var) influence {
 
 func (t *tracer) assign(s *ir.Assign, given []influence) {
 	v, before := s.Var, t.valueOf(s.Var)
+	if t.setsNumber(s) {
+		given[0] = given[0].and(influence{"": {asValue: t.conditions(false)[asCause]}})
+	}
 	under := func(conditions marks) influence {
 		return given[0].and(influence{"": conditions}).placed(s.Path, given[1:]).decidedBy(conditions, before)
 	}
@@ -355,6 +362,17 @@ func (t *tracer) assign(s *ir.Assign, given []influence) {
 	if t.shown[t.nameOf(v)] {
 		t.reach(v, f, !isSent)
 	}
+}
+
+// setsNumber reports whether s may set a rate, which then differs as a value does if an edit decides whether s is run.
+// A stored count that goes up, or any that starts again at 0, is none.
+func (t *tracer) setsNumber(s *ir.Assign) bool {
+	if ir.DependsOnlyOn(s.Value) {
+		v := t.formIn(1, s.Value).value
+		return v.IsInt() && v.Int() != 0
+	}
+	isCount := t.shown[t.nameOf(s.Var)] && slices.Contains(ir.Mentions(s.Value), s.Var)
+	return !isCount && (slices.Contains(arithmetic, s.Value.Op) || s.Value.Op == ir.OpDiv)
 }
 
 // reach makes a target of each part. Positions count only if v is the value itself, and not a resource that holds it somewhere.

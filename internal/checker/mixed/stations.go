@@ -18,6 +18,8 @@ import (
 type station struct {
 	key route
 	pos diag.Pos
+	// isForEach says that it gives an item for each key or round. Each must be seen to differ, as those of a tuple must.
+	isForEach bool
 }
 
 // route is a digest of a place in the code, and of the step, the macros and the calls that lead to it.
@@ -50,9 +52,12 @@ func (t *tracer) goInto(outer, inner route) route {
 	return inner
 }
 
-// meet makes a station of each operand, for the edits that also flow into another.
+// meet makes a station of each operand, for the edits that also flow into another, or into another evaluation of itself.
 func (t *tracer) meet(e *ir.Expr, given []influence) {
 	once, twice := noEdits, noEdits
+	if e.Op == ir.OpFunc || e.Op == ir.OpMap {
+		once = given[0].flowing() // for another key
+	}
 	for _, f := range given {
 		if edits := f.flowing(); edits != noEdits {
 			twice = union(twice, new(big.Int).And(once, edits))
@@ -61,7 +66,7 @@ func (t *tracer) meet(e *ir.Expr, given []influence) {
 	}
 	for i, f := range given {
 		if twice != noEdits && !t.isRunningTotal(e, e.Args[i]) {
-			t.station(e.Args[i], new(big.Int).And(twice, f.flowing()))
+			t.station(e.Args[i], new(big.Int).And(twice, f.flowing()), e.Op == ir.OpFunc || e.Op == ir.OpMap)
 		}
 	}
 }
@@ -75,11 +80,11 @@ func (t *tracer) isRunningTotal(sum, operand *ir.Expr) bool {
 }
 
 // station makes e one for some edits. Code that only the old version has is not run in later steps, and so has none.
-func (t *tracer) station(e *ir.Expr, edits *big.Int) {
+func (t *tracer) station(e *ir.Expr, edits *big.Int, isForEach bool) {
 	if edits.Sign() == 0 || e.Pos.Line == 0 || t.old.isCopy[e] || slices.Contains(unwatchable, e.Op) {
 		return
 	}
-	to := target{station: station{t.goInto(t.route, keyAt(t.route, e)), use{}.at(e.Pos).Pos}}
+	to := target{station: station{t.goInto(t.route, keyAt(t.route, e)), use{}.at(e.Pos).Pos, isForEach}}
 	t.reached[to] = union(t.reached[to], edits)
 }
 
@@ -104,6 +109,22 @@ type passages map[route][]uint64
 func (p passages) differ(other passages, key route) bool {
 	both := min(len(p[key]), len(other[key]))
 	return !slices.Equal(p[key][:both], other[key][:both])
+}
+
+// isEachSeen notes which evaluations of a station differ in two steps, and reports whether by now each has.
+func (w *witness) isEachSeen(c claim, now, without passages) bool {
+	key, isSeen := c.target.station.key, true
+	for i := range min(len(now[key]), len(without[key])) {
+		w.rounds[round{c, i}] = w.rounds[round{c, i}] || now[key][i] != without[key][i]
+		isSeen = isSeen && w.rounds[round{c, i}]
+	}
+	return isSeen
+}
+
+// round is one of a step's evaluations of a station.
+type round struct {
+	claim
+	number int
 }
 
 // stationer copies the code that leads to the stations, so that each call on the way has a definition of its own.

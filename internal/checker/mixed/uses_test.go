@@ -87,6 +87,17 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 			both: []string{"balance[1] = balance[2]", `balance[1] \div 2 = balance[2] \div 2`, charge, "with (rate = Rate) { balance := rate + 2 * rate" + part + "; };"},
 			old:  rate, next: raised,
 		},
+		"two keys of a function": {
+			both: tuple("books := [i \\in 1..2 |-> Rate * <<1, 1" + part + ">>[i]];"), old: rate, next: raised,
+		},
+		"two rounds of a loop": {
+			both: tuple("for (i \\in 1..2) { books[i] := Rate * <<1, 1" + part + ">>[i]; };"), old: rate, next: raised,
+		},
+		"a rate that a condition sets": {
+			both: append(withVariable("rate = 1,"), "balance[1] = balance[2]", `balance[1] \div 4 = balance[2] \div 4`,
+				charge, "if (Rate > 0) { rate := 2; }; balance := rate + 4 * rate"+part+";"),
+			old: rate, next: raised,
+		},
 		"one condition for two items": {both: tuple("if (Rate > 0) { books := <<1, books[2] + 1" + part + ">>; };"), old: rate, next: raised},
 		"one IF for two items": {
 			both: tuple("books := IF Rate > 0 THEN <<1, books[2] + 1" + part + ">> ELSE books;"), old: rate, next: raised,

@@ -37,7 +37,8 @@ type witness struct {
 	isResource map[*ir.Var]bool // or the labels; any other variable is followed by its values
 	tried      map[uint64]bool  // digests of the trials that have been made
 
-	inVain map[edit]int // the trials of later steps since each edit was last seen
+	rounds map[round]bool // those that have been seen to differ
+	inVain map[edit]int   // the trials of later steps since each edit was last seen
 
 	undo   int          // the number of an edit, undoAll or undoNone
 	asked  map[int]bool // the edits that a step has come to
@@ -75,7 +76,7 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 		return w.undo == number || w.undo == undoAll
 	}
 	w.isResource = map[*ir.Var]bool{w.design.PC: true}
-	w.inVain = map[edit]int{}
+	w.inVain, w.rounds = map[edit]int{}, map[round]bool{}
 	w.watchStations()
 	machine := eval.New(w.design).Machine()
 	for _, p := range w.design.Processes {
@@ -273,7 +274,9 @@ func (w *witness) weigh(number int, m move, now, without, old *successors) {
 		for _, t := range w.wanted(number) {
 			isElsewhere := t.station != station{} && old.passed[t.station.key] == nil // for another edit
 			if w.differIn(t, now, without) && (isElsewhere || w.differIn(t, now, old)) {
-				w.report(claim{w.edits[number], t})
+				if c := (claim{w.edits[number], t}); !t.station.isForEach || w.isEachSeen(c, now.passed, without.passed) {
+					w.report(c)
+				}
 			}
 		}
 	}
