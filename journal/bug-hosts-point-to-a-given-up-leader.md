@@ -13,4 +13,4 @@ The wait only keeps a deposed leader from disturbing the hints. If one does, the
 **Dropped.** Overruling only at an election, against hints heard before it. That needs no wait, but a host that was cut off can bring the old hint later.
 
 **Cost.** Clients may be sent to the old leader for about 2 s after such a `trust`. Editions travel in a new kind of datagram, which hosts of earlier releases ignore.
-So in a cluster of both, once a group's hint has been overruled, the upgraded hosts miss a leader on a host that is not upgraded yet. That was read, and not tried.
+So in a cluster of both, once a group's hint has been overruled, the upgraded hosts learn of a leader on a host that is not upgraded [from its followers](bug-hints-miss-an-older-hosts-leader.md).

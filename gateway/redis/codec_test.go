@@ -221,3 +221,19 @@ func FuzzDeclarations(f *testing.F) {
 		}
 	})
 }
+
+// A host of an earlier release announces its leader in edition 0, which is ignored once a hint has been overruled.
+func TestAFollowerAnnouncesALeaderThatTheHintsGoOnLacking(t *testing.T) {
+	r := newRig("")
+	r.router.hints.Overrule(0, 1, 5)
+	following := port.Status{Role: "follower", Leader: 3, Term: 6}
+	for i, step := range []struct {
+		status port.Status
+		want   int
+	}{{following, 1}, {port.Status{Role: "follower", Term: 6}, 1}, {following, 1}, {following, 2}} {
+		r.after(overruleAfter, step.status)
+		if index, _ := r.router.hints.Leader(0); index != step.want {
+			t.Fatalf("after step %d the hints name node %d", i, index)
+		}
+	}
+}

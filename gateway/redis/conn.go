@@ -59,6 +59,7 @@ type conn struct {
 	stretch   int           // bytes since it was last at rest
 	pins      map[int]pin   // by group
 	holdFor   time.Duration // the reply to the gateway's own command that is being run waits this long
+	rushed    int           // one more than the slot whose readers it last waited for, or 0
 	asks      int           // ASKs that no ASKING has followed
 	openedAt  time.Duration
 	active    time.Duration
@@ -233,6 +234,10 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 		c.say(e.b)
 	case !g.stopping && c.waitsFor(g, q, size):
 		return false
+	case c.joinsRush(g, q.form, q.slot):
+		c.rushed = q.slot + 1
+		c.pause()
+		return false
 	case !g.stopping && g.abandoned.bytes >= maxPending && now < g.probed+probeEvery:
 		c.refuse(q.form.denial(errBusy))
 	default:
@@ -252,7 +257,13 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 func (c *conn) waitsFor(g *Gateway, q *request, size int) bool {
 	c.g = g
 	cost := c.cost(q.form, q.slot, q.keys, size)
-	if !g.busy() || c.passes(cost) {
+	if !g.busy() {
+		return false
+	}
+	if c.isSuspect(g, q.form) {
+		c.place.isLight = false
+	}
+	if c.passes(cost) {
 		return false
 	}
 	// The other requests that have come are taken to be like this one, with as much again to spare.
@@ -314,6 +325,9 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	size := c.cost(f, slot, keys, len(body))
 	if size >= largeUnit {
 		r.sawLarge(e, len(body), size)
+	}
+	if l.owed == 1 && c.place.isLight && !f.writes {
+		l.beginRead(slot)
 	}
 	e.state = waiting
 	e.size = int32(size)
@@ -389,11 +403,17 @@ func (c *conn) pause() {
 	}
 }
 
+// mustWait reports whether a connection that is paused still has a reason to be.
+func (c *conn) mustWait() bool {
+	return c.full() || c.lacksRoom() || c.rushed > 0 && c.router.isRushed(c.rushed-1)
+}
+
 // resume reads the connection again if it has room, and reports whether it may leave the paused list.
 func (c *conn) resume() bool {
-	if !c.gone && (c.full() || c.lacksRoom()) {
+	if !c.gone && c.mustWait() {
 		return false
 	}
+	c.rushed = 0
 	c.isPaused = false
 	c.stream.Pause(c.place.inLine)
 	return true

@@ -57,6 +57,8 @@ type Gateway struct {
 	owed      int           // requests that it has not answered
 	replySize int           // the mean of recent replies
 
+	waryUntil time.Duration // see rush.go
+
 	suspect     *conn         // the connection that is being probed
 	suspectedAt time.Duration // workedAt, as of the last probe
 
@@ -66,6 +68,7 @@ type Gateway struct {
 	unsure     bool          // target is not known to lead
 	lostAt     time.Duration // since when
 	overruleAt time.Duration // see insist; 0 unless the hints contradict a serving leader
+	vouchAt    time.Duration // see vouchFor; 0 unless the hints lack the leader that the node follows
 	stopping   bool
 
 	// recent has lanes that were replied to, by the low bits of their ids. The map would cost three cache misses.
@@ -145,6 +148,7 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 	if !g.router.NoLeader {
 		leader = g.router.codec.index(status.Leader, g.router.cluster.Replicas)
 	}
+	g.vouchFor(leader)
 	g.aim(leader)
 	if g.router.net.Now() > g.router.widenAt {
 		g.router.window = wideWindow
@@ -190,6 +194,21 @@ func (g *Gateway) insist(status port.Status) {
 	case r.net.Now() >= g.overruleAt:
 		g.overruleAt = 0
 		r.hints.Overrule(g.node.Group, g.node.Index, status.Term)
+	}
+}
+
+// vouchFor announces the leader that the node follows, given its index or -1, if the hints go on lacking its term.
+// That leader's host may be of a release that knows no editions, and is then not heard once a hint has been overruled.
+func (g *Gateway) vouchFor(leader int) {
+	r := g.router
+	_, term := r.hints.Leader(g.node.Group)
+	switch {
+	case r.NoTerm || leader < 0 || leader == g.node.Index || term >= g.status.Term:
+		g.vouchAt = 0
+	case g.vouchAt == 0:
+		g.vouchAt = r.net.Now() + overruleAfter
+	case r.net.Now() >= g.vouchAt:
+		r.hints.Announce(g.node.Group, leader, g.status.Term)
 	}
 }
 

@@ -84,10 +84,10 @@ func TestAMapWithTwoNodesOfAGroupCountsItOnce(t *testing.T) {
 }
 
 // The node reads in order, so whatever is let through at once comes before the next small request.
-func TestReadsOfALargeValueThatHasNotBeenSeenArePaced(t *testing.T) {
+func TestReadsOfManyLargeValuesThatHaveNotBeenSeenArePaced(t *testing.T) {
 	r := newRig("")
-	for range 3000 {
-		r.door.accept(r).Received([]byte("get b\n"))
+	for i := range 6000 {
+		r.another().send(fmt.Sprintln("get", i))
 	}
 	var wrong error
 	if taken := len(r.take()); taken > window/MaxValue {

@@ -72,6 +72,9 @@ func (e *entry) leaveNode(next state) {
 // leaveNode takes some of the lane's requests off its node's bounds.
 func (l *lane) leaveNode(t tally) {
 	g := l.g
+	if l.isReader {
+		l.endRead()
+	}
 	l.conn.awaited -= t.count
 	g.pending -= t.bytes
 	g.owed -= t.count
@@ -150,6 +153,9 @@ func (c *conn) measure(e *entry, size int) {
 	g.answered++
 	if !e.form.writes {
 		c.router.saw(e.slot, size)
+		if size >= costly && e.size < largeUnit {
+			g.waryUntil = c.router.net.Now() + rushMemory
+		}
 	} else if size >= largeUnit {
 		e.form.large = true
 	}
@@ -202,7 +208,7 @@ func (c *conn) release() {
 		// Its client is sent back to this node, and must come on a new connection.
 		c.close()
 	}
-	if c.isPaused && !c.place.inLine && !c.full() && !c.lacksRoom() {
+	if c.isPaused && !c.place.inLine && !c.mustWait() {
 		c.stream.Pause(false)
 	}
 }

@@ -41,6 +41,7 @@ type Router struct {
 	relays   map[int]*relay // by node
 	lastConn int64
 	askBook
+	rushes
 	lull    lull
 	members []*member // by node, and then by host
 	stats   port.Stats
@@ -74,6 +75,7 @@ type chunk struct {
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
 	return &Router{window: window, Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
 		relays: map[int]*relay{}, lull: lull{conns: map[int64]*conn{}},
+		rushes:   rushes{readers: make([]int32, deploy.Slots), sized: map[int]sized{}},
 		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes)+len(c.Hosts))}
 }
 

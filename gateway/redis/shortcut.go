@@ -138,7 +138,7 @@ func (c *conn) takeShort(p []byte) (used int) {
 		slot := Slot(values[s.key])
 		g := r.gateways[r.cluster.GroupOf(slot)]
 		if g != c.g && (!c.atHost || g == nil) || g.stopping || g.abandoned.bytes >= maxPending ||
-			g.busy() && c.expected()+c.cost(s.form, slot, 1, size) > c.place.limit {
+			g.busy() && c.expected()+c.cost(s.form, slot, 1, size) > c.place.limit || c.joinsRush(g, s.form, slot) {
 			break
 		}
 		if s.checks {

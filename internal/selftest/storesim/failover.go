@@ -112,6 +112,42 @@ func (s Store) electOnSlowDisks(seed uint64) (report string, _ error) {
 	return report, nil
 }
 
+// slowFlush is longer than a leader waits for a write to make progress.
+const slowFlush = 1200 * ms
+
+// failOverOnSlowDisks fails if replacing a leader takes much more than the three flushes that it needs.
+func (s Store) failOverOnSlowDisks(seed uint64) (string, error) {
+	for i := range uint64(failovers) {
+		gap, err := s.electWith(seed*failovers+i, slowFlush, false)
+		if err != nil {
+			return "", err
+		}
+		if gap > 4*slowFlush {
+			return "", fmt.Errorf("disks are too slow: with flushes of %v, a failover took %v", slowFlush, gap)
+		}
+	}
+	return "", nil
+}
+
+// writeOnSlowDisks fails unless every write succeeds, on disks that are slow and have no other fault.
+func (s Store) writeOnSlowDisks(seed uint64) (string, error) {
+	r, err := s.startSteady(seed, deploy.NodeLayout, 1, 2*ms)
+	if err != nil {
+		return "", err
+	}
+	for _, m := range r.Machines {
+		m.Disk.Latency = slowFlush
+	}
+	leader, _ := r.leaderOf(0)
+	var seen latencies
+	r.offer(leader, 20, r.newTag(0).name, 0.5, &seen)
+	r.Run(10 * time.Second)
+	if r.Err == nil && seen.failed > 0 {
+		return "", fmt.Errorf("disks are too slow: with flushes of %v, %v", slowFlush, &seen)
+	}
+	return "", r.Err
+}
+
 // electWith slows all disks, kills the leader or restarts all hosts, and gives the time until a leader serves.
 func (s Store) electWith(seed uint64, flush time.Duration, restartsAll bool) (time.Duration, error) {
 	r, err := s.startSteady(seed, deploy.NodeLayout, 1, 2*ms)

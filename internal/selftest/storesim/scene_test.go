@@ -1,10 +1,13 @@
 package storesim_test
 
 import (
+	"bytes"
+	"fmt"
 	"os/exec"
 	"strconv"
 	"testing"
 
+	"instep/internal/selftest/known"
 	"instep/internal/selftest/storeplant"
 )
 
@@ -19,6 +22,19 @@ func TestScenes(t *testing.T) {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
 			play(t, binary, scene)
+		})
+	}
+	for _, scene := range []string{"slow-writes", "slow-failover"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			said, err := exec.CommandContext(t.Context(), binary, "-scene", scene, "-first", strconv.Itoa(*first)).CombinedOutput()
+			if !bytes.Contains(said, []byte("disks are too slow")) {
+				must(t, err)
+			}
+			if err != nil {
+				err = fmt.Errorf("%s", said)
+			}
+			known.Issue(t, "slow-flushes-leave-writes-unknown", err)
 		})
 	}
 }
