@@ -119,6 +119,28 @@ func writeCertificate(t *testing.T, template *x509.Certificate) (certFile, keyFi
 	return write("CERTIFICATE", cert), write("PRIVATE KEY", private)
 }
 
+func TestAMachineMovesOnlyWithinTheOperatorsCertificate(t *testing.T) {
+	t.Parallel()
+	addresses := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"}
+	f := planFleet(t, design(t, "../designs/replicated"), "tls = ['clients']", addresses...)
+	f.runAll("--found")
+	f.awaitRoles("running", "running", "running")
+	install := func(code int, addresses ...string) {
+		cert, key := writeCertificate(t, serverTemplate(addresses...))
+		for _, name := range []string{cert, key} { // as some editors save them
+			must(t, os.WriteFile(name, append([]byte("\uFEFF"), must1(os.ReadFile(name))...), 0o600))
+		}
+		instep(t, code, "rotate", "certificate", "--cert", cert, "--key", key, "--dir", f.dirs[0])
+	}
+	install(0, addresses...)
+	instep(t, 0, "down", "--dir", f.dirs[2])
+	if _, said := instep(t, 2, "replace", "m2=127.0.0.5", "--dir", f.dirs[0]); !strings.Contains(said, "refuse your certificate") {
+		t.Errorf("replace said: %s", said)
+	}
+	install(3, append(addresses, "127.0.0.5")...)
+	instep(t, 0, "replace", "m2=127.0.0.5", "--dir", f.dirs[0])
+}
+
 func TestOnlyACertificateThatClientsWouldTakeIsInstalled(t *testing.T) {
 	t.Parallel()
 	c := up(t, design(t, "../designs/tickets"), "--tls", "clients")

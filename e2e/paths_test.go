@@ -23,3 +23,11 @@ func TestDotsAfterALinkMeanWhatTheyDoToOtherPrograms(t *testing.T) {
 		t.Errorf("%v: %s", err, said)
 	}
 }
+
+func TestANameThatIsNotUTF8IsNotChangedInSilence(t *testing.T) {
+	t.Parallel()
+	parent := t.TempDir()
+	if _, said := instep(t, 2, "new", filepath.Join(parent, "k\xf6ln")); !strings.Contains(said, "UTF-8") || len(must1(os.ReadDir(parent))) > 0 {
+		t.Errorf("new said: %s", said)
+	}
+}

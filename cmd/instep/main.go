@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"slices"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -75,7 +77,10 @@ func main() {
 	if err == nil {
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		call.BindTo(ctx, (*context.Context)(nil))
-		if err = enterFolder(call); err == nil {
+		if err = requireText(args); err == nil {
+			err = enterFolder(call)
+		}
+		if err == nil {
 			err = call.Run(out)
 		}
 		stop()
@@ -85,4 +90,12 @@ func main() {
 		out.Progress("Run \"%s --help\" for the usage.", cmp.Or(bad.Context.Selected(), parser.Model.Node).FullPath())
 	}
 	os.Exit(int(exit))
+}
+
+// requireText refuses arguments that the parser has changed: it puts U+FFFD in the place of bytes that are not UTF-8.
+func requireText(args []string) error {
+	if i := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); i >= 0 {
+		return fmt.Errorf("argument %d is not text in UTF-8", i+1)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"instep/internal/engine/process/deploy"
 	"instep/internal/ops/cluster"
@@ -61,7 +62,9 @@ func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
 	if err := errors.Join(badCert, badKey); err != nil {
 		return err
 	}
-	own := deploy.Pair{Cert: string(cert), Key: string(key)}
+	// Some editors begin a file with a byte-order mark, and a chain may be several such files in a row.
+	unmark := strings.NewReplacer("\uFEFF", "").Replace
+	own := deploy.Pair{Cert: unmark(string(cert)), Key: unmark(string(key))}
 	return rotate(ctx, c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, &own, c.Name) }, done)
 }
 

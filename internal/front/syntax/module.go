@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"regexp"
+	"strings"
 
 	"instep/internal/front/diag"
 )
@@ -14,7 +15,11 @@ func ParseModule(file string, src []byte) (m *Module, err error) {
 	text := firstModule(clean(src))
 	start := moduleStart.FindStringIndex(text)
 	if start == nil {
-		return nil, diag.List{diag.Errorf(diag.Pos{File: file, Line: 1, Col: 1}, "no module here: expected a line like `---- MODULE Name ----`")}
+		cause := "expected a line like `---- MODULE Name ----`"
+		if moduleStart.MatchString(strings.ReplaceAll(text, "\x00", "")) {
+			cause = "the file is in UTF-16; save it as UTF-8"
+		}
+		return nil, diag.List{diag.Errorf(diag.Pos{File: file, Line: 1, Col: 1}, "no module here: %s", cause)}
 	}
 	algorithm, algorithmErr := parseAlgorithm(file, text)
 	moduleErr := run(file, text, start[0], func(p *parser) {

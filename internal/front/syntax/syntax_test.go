@@ -218,3 +218,10 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileInUTF16IsCalledSo(t *testing.T) {
+	wide := "\xff\xfe" + strings.Join(strings.Split("---- MODULE M ----\r\n====\r\n", ""), "\x00") + "\x00"
+	if _, err := ParseModule("M.tla", []byte(wide)); err == nil || !strings.Contains(err.Error(), "UTF-16") {
+		t.Error(err)
+	}
+}

@@ -153,6 +153,25 @@ func TestMachinesAreSupervisedAndRestarted(t *testing.T) {
 	}
 }
 
+// A restart waits for whole groups, so it must not count a host that an earlier, interrupted one has told to go.
+func TestAHostThatIsAboutToRestartIsNotWell(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	eventually(t, "the node was well", func() bool { return f.Status(t.Context()).Nodes[0].Well() })
+	eventually(t, "the host answered between the order and its restart", func() bool {
+		before := f.Status(t.Context()).reports[0]
+		if before == nil || before.Draining || f.admin.Restart(t.Context(), 0) != nil {
+			return false
+		}
+		s := f.Status(t.Context())
+		leaving := s.reports[0] != nil && s.reports[0].Started.Equal(before.Started)
+		if leaving && s.Nodes[0].Well() {
+			t.Fatal("its node counts as well")
+		}
+		return leaving
+	})
+}
+
 func TestAReplacedMachineIsFenced(t *testing.T) {
 	t.Parallel()
 	f, folders, ended := machines(t)

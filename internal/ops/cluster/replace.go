@@ -78,6 +78,8 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 		return nil, err
 	} else if err := f.refuseReusedAddress(ctx, unmoved); err != nil {
 		return nil, err
+	} else if err := f.refuseUncertified(planned); err != nil {
+		return nil, err
 	} else if err := f.refuseLiveMajority(ctx, leaving); err != nil {
 		return nil, err
 	}
@@ -188,6 +190,17 @@ func (f *Folder) refuseReusedAddress(ctx context.Context, unmoved []int) error {
 		if gone || h.Generation == 1 {
 			return fmt.Errorf("nothing was changed: machine %s has that address now, and a new one there could not be told from it\n"+
 				"    hint: give the new machine another address; or, if the old one's disk is gone for good, just start the new one in its place", h.Machine)
+		}
+	}
+	return nil
+}
+
+// refuseUncertified refuses to move a node from an address that the operator's own certificate has to one that it lacks.
+func (f *Folder) refuseUncertified(planned *deploy.Cluster) error {
+	for id, n := range planned.Nodes {
+		if f.TLS.ShowsFor(f.Nodes[id].Client) && !f.TLS.ShowsFor(n.Client) {
+			return fmt.Errorf("nothing was changed: clients would refuse your certificate at %s\n"+
+				"    hint: first give one for the old and the new addresses, with \"instep rotate certificate --cert\"; a dead machine need not confirm that", n.Client)
 		}
 	}
 	return nil

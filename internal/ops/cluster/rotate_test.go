@@ -103,7 +103,7 @@ func TestALostKeyOfTheNextAuthorityIsReplaced(t *testing.T) {
 func TestAPasswordThatTheFileCannotHoldIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3)
-	for _, password := range []string{"caf\xe9", "caf\ufffd"} {
+	for _, password := range []string{"caf\xe9", "caf\ufffd", strings.Repeat("w", 16001)} {
 		if err := f.RotatePassword(t.Context(), password); err == nil || f.file(0).Password != "first" {
 			t.Fatalf("%q gave %v", password, err)
 		}

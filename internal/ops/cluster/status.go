@@ -89,6 +89,7 @@ type Node struct {
 	Problem  string         `json:"problem,omitempty"`
 
 	up           bool
+	draining     bool // its host is about to stop or restart
 	failed       bool // a step has stopped it, and its host runs on
 	term, leader int64
 	progress     int64
@@ -100,9 +101,9 @@ type Node struct {
 // Up reports whether the node's host answered, and runs its steps.
 func (n Node) Up() bool { return n.up }
 
-// Well reports whether the node is up, trusts its disk, and knows its leader, as far as its design has those notions.
+// Well reports whether the node is up and stays so, trusts its disk, and knows its leader, as far as its design has those notions.
 func (n Node) Well() bool {
-	return n.Up() && !n.Unsure && !n.leaderless && n.Role != RoleDeposed
+	return n.Up() && !n.draining && !n.Unsure && !n.leaderless && n.Role != RoleDeposed
 }
 
 // take reads a running node's report, in which names says what its variables mean.
@@ -155,6 +156,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
 				n := &s.Nodes[r.ID]
 				n.Design = report.Design
+				n.draining = report.Draining
 				if r.Failure != "" {
 					n.Role = RoleDown
 					n.Problem = r.Failure

@@ -77,6 +77,8 @@ type Report struct {
 	// State is empty if the host runs steps. Otherwise Problem says more, and there are no Nodes.
 	State   State  `json:"state,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// Draining says that the host still runs steps, and has been told to stop or restart.
+	Draining bool `json:"draining,omitempty"`
 	// Unproven says that the host does not know yet whether its data is fit for its design.
 	Unproven bool `json:"unproven,omitempty"`
 	// Obstacle is why the host could not start again, if it was asked with CheckQuery.

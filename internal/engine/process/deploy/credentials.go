@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -164,11 +165,16 @@ func (c *Cluster) takeOwnCertificate(given TLS) {
 	}
 }
 
-// CheckPassword refuses a new password that the cluster file cannot hold as it was given.
+// maxPassword is the most bytes of a password. It leaves room in the largest request that a client may send before it has logged in.
+const maxPassword = 16000
+
+// CheckPassword refuses a new password that the cluster file cannot hold as it was given, or that no client could give.
 func CheckPassword(password string) error {
 	// This finds invalid bytes, and also what the parser of a command line has put in their place.
 	if strings.ContainsRune(password, utf8.RuneError) {
 		return errors.New("a password must be text in UTF-8, without U+FFFD; give random bytes as hex or base64")
+	} else if len(password) > maxPassword {
+		return fmt.Errorf("a password has at most %d bytes", maxPassword)
 	}
 	return nil
 }

@@ -66,3 +66,10 @@ func (t TLS) Expiries() map[string]time.Time {
 	}
 	return expiries
 }
+
+// ShowsFor reports whether the operator has given a certificate for clients that is valid for the host of an address.
+func (t TLS) ShowsFor(addr string) bool {
+	host, _, _ := SplitAddr(addr) // the cluster file has been checked
+	chain := certificates(t.Cert)
+	return len(chain) > 0 && chain[0].VerifyHostname(host) == nil
+}
