@@ -11,3 +11,4 @@ A replay erred the other way: it passed over such a copy whenever the host's log
 A host of an earlier release does not say, and its gap stays. The other rules still apply: a loss is a gap if a node read from it, or if it was long and unwatched.
 
 **Test.** `TestATailThatWasOnlyHeardOfIsUnboundedIfItWasFlushed` in `trace/verify`. Under the old rule the replays gave a lost tail, and the checker this gap.
+Four runs of 25 s with real power cuts then had no such gap. Before, two of three had.

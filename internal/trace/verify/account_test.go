@@ -96,7 +96,7 @@ func TestAReceiptOfAnEarlierLogIsAGapOnlyIfItsBlockWasNotChecked(t *testing.T) {
 	}
 }
 
-// A checker is away, and a host then loses its power for 3 s, or its disk.
+// Each of its keepers is away, and a host then loses its power for 3 s, or its disk.
 func TestAFaultOfAHostSoonAfterItsCheckersIsNoGap(t *testing.T) {
 	t.Parallel()
 	var wrong error

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 )
 
 // keep has the share's logs copied to this machine, if it is its turn to check them.
-// Otherwise it copies at most the logs that would be lost together with the machine whose turn it is.
+// Otherwise it copies the logs that the machines before it leave with too few keepers.
 func (d *duty) keep(isTurn bool) (err error) {
 	if err := d.refreshClient(); err != nil {
 		return err
@@ -31,13 +32,23 @@ func (d *duty) keep(isTurn bool) (err error) {
 		d.keeper.Release(last.Pins)
 	}
 	var exposed []int
-	if d.rank == checking+1 && !d.NoCopy {
-		exposed = slices.DeleteFunc(slices.Clone(d.share.Hosts), func(host int) bool {
-			return d.Hosts[host].Machine != d.share.Checkers[checking]
-		})
+	if d.rank > checking && !d.NoCopy {
+		exposed = exposedHosts(d.Cluster, d.share, checking, d.rank)
 	}
 	d.keeper.Keep(exposed, d.client)
 	return nil
+}
+
+// keepers is how many other machines keep each host's log. Its end then outlives the host's machine and one more.
+const keepers = 2
+
+// exposedHosts lists the hosts for which the machine of a rank must be a keeper, while that of an earlier one checks.
+func exposedHosts(c *deploy.Cluster, share verdict.Share, checking, rank int) []int {
+	return slices.DeleteFunc(slices.Clone(share.Hosts), func(host int) bool {
+		own := c.Hosts[host].Machine
+		before := slices.DeleteFunc(slices.Clone(share.Checkers[checking:rank]), func(name string) bool { return name == own })
+		return own == share.Checkers[rank] || len(before) >= keepers
+	})
 }
 
 // awaitsOwnHost reports whether a host of the share, on this machine, has yet to answer since the checker started.

@@ -107,17 +107,18 @@ func (c *Copier) findElsewhere(keepers []fs.FS) (found []elsewhere, failed error
 	return found, failed
 }
 
-// lacks reports whether another keeper's part ends in a place that the host's log has not kept, or has heard of a branch
-// that this lacks, and tells more than this keeper's own.
+// lacks reports whether another keeper's part tells more than this keeper's own of a loss: it ends in a place that the
+// host's log has not kept, has heard of a branch that this lacks, or was live to the end of one that this has left.
 // Whatever came before a part that has its rank was settled then.
 func (c *Copier) lacks(other Status) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, isKept := c.grant.Branches[other.HeardBranch]
 	isLost := other.End.Position > c.grant.Branches[other.Branch] || other.Heard > other.End.Clock && !isKept
-	return isLost && !slices.ContainsFunc(c.parts, func(p *stored) bool {
+	showsEnd := other.WasLive && other.Branch != c.grant.Branch
+	return (isLost || showsEnd) && !slices.ContainsFunc(c.parts, func(p *stored) bool {
 		if p.status.HeardBranch == other.HeardBranch {
-			return p.status.End.Clock >= other.End.Clock
+			return p.status.End.Clock >= other.End.Clock || !isLost && p.status.WasLive
 		}
 		return p.status.Rank != 0 && p.status.reach() >= other.reach()
 	})

@@ -42,6 +42,21 @@ func TestAStandInVouchesForACopyThatIsAsLongAsItsOwn(t *testing.T) {
 	}
 }
 
+func TestAKeeperLearnsWhereALogEndedEvenIfItsHostKeptAllOfIt(t *testing.T) {
+	h, k, standIn := withStandIn(t)
+	k.hangUp(false)
+	h.block("flushed")
+	must(t, h.log.Flush())
+	standIn.pump()
+	standIn.hangUp(true)
+	h.cutPower()
+	k.subscribe()
+	k.pump()
+	if !slices.ContainsFunc(k.parts(), func(p part) bool { return p.WasLive && slices.Contains(p.chunks, "flushed") }) {
+		t.Error("no part shows that the stream was live to the end")
+	}
+}
+
 func TestAPartWithOnlyThePastStillShowsThatTheHostWentOn(t *testing.T) {
 	h, k := pair(t, 0)
 	k.pressure = mirror.Tight
