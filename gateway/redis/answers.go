@@ -98,7 +98,10 @@ func constantOf(t *declare.Term) (*schema.Type, string) {
 
 // lacks says what operand the form takes, unless one of type t will do. For none, t is nil.
 func (s send) lacks(t *schema.Type) (wanted string) {
-	isOneOf := func(t *schema.Type, kinds ...schema.Kind) bool { return t != nil && slices.Contains(kinds, t.Kind) }
+	t = t.Present()
+	isOneOf := func(t *schema.Type, kinds ...schema.Kind) bool {
+		return t != nil && slices.Contains(kinds, t.Present().Kind)
+	}
 	scalar := isOneOf(t, schema.Int, schema.Bytes, schema.Symbol)
 	switch {
 	case (s == sendOK || s == sendNull) && t != nil:
@@ -149,27 +152,34 @@ func (c *Codec) render(e *encoder, f *form, body []byte, replicas int) redirect 
 // renderPart writes an answer that is no redirect, given its encoded operand.
 func (c *Codec) renderPart(e *encoder, a *answer, part string) {
 	in := wire.NewReader(part)
-	switch a.send {
-	case sendOK:
-		e.ok()
-	case sendNull:
+	t, isPresent := a.Part.ReadPresent(&in)
+	switch {
+	case !isPresent && a.send == sendError:
+		e.error(errReply)
+	case !isPresent, a.send == sendNull:
 		e.null()
-	case sendBulk:
-		e.bulk(c.text(&in, a.Part))
-	case sendStatus:
-		e.line('+', c.text(&in, a.Part))
-	case sendError:
-		e.error(withCode(c.text(&in, a.Part)))
-	case sendMaybe:
-		c.maybe(e, &in, a.Part)
-	case sendMaybes:
+	case a.send == sendOK:
+		e.ok()
+	case a.send == sendBulk:
+		e.bulk(c.text(&in, t))
+	case a.send == sendStatus:
+		e.line('+', c.text(&in, t))
+	case a.send == sendError:
+		e.error(withCode(c.text(&in, t)))
+	case a.send == sendMaybe:
+		c.maybe(e, &in, t)
+	case a.send == sendMaybes:
 		count := in.Count()
 		e.array(count)
 		for range count {
-			c.maybe(e, &in, a.Part.Elem)
+			if item, isPresent := t.Elem.ReadPresent(&in); isPresent {
+				c.maybe(e, &in, item)
+			} else {
+				e.null()
+			}
 		}
 	default:
-		c.value(e, &in, a.Part)
+		c.value(e, &in, t)
 	}
 }
 
@@ -184,7 +194,8 @@ func withCode(text string) string {
 // leader is the index of the node that a redirect names, or -1.
 func (c *Codec) leader(t *schema.Type, part string, replicas int) int {
 	in := wire.NewReader(part)
-	if t == nil {
+	t, isPresent := t.ReadPresent(&in)
+	if t == nil || !isPresent {
 		return -1
 	} else if t.Kind == schema.Int {
 		return c.index(in.Int(), replicas)

@@ -49,7 +49,7 @@ func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook,
 			return nil, err
 		}
 	}
-	if o.Accepted == "" && (port.Write == nil || port.Write.Kind != schema.Bool) {
+	if o.Accepted == "" && (port.Write == nil || port.Write.Present().Kind != schema.Bool) {
 		book.accepted = []Pattern{{}} // any reply
 		return book, nil
 	}

@@ -18,6 +18,24 @@ func (t *Type) ReadShape(in *wire.Reader) []Field {
 	return nil
 }
 
+// Present is t without the model values that may stand in its place. t may be nil.
+func (t *Type) Present() *Type {
+	for t != nil && t.Kind == Optional {
+		t = t.Elem
+	}
+	return t
+}
+
+// ReadPresent reads whether a value of type t is other than such a model value, and gives the type of what then follows. t may be nil.
+func (t *Type) ReadPresent(in *wire.Reader) (*Type, bool) {
+	for ; t != nil && t.Kind == Optional; t = t.Elem {
+		if !in.Bool() {
+			return t, false
+		}
+	}
+	return t, true
+}
+
 // AsRecord gives a log's type as that of the record which it stands for, and which is encoded alike.
 func (t *Type) AsRecord() *Type {
 	if t.Kind != Log {

@@ -1,11 +1,9 @@
 package build
 
 import (
-	"errors"
 	"testing"
 
 	"instep/gateway/jsonport"
-	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -17,6 +15,11 @@ func TestADeclaredReplyHasRoomForWhatMayHaveNoValue(t *testing.T) {
 		{"Seq(Int)", "0", "<<NULL, v>>", "\x02\x00\x01\x02", `[null,1]`},
 		{"{a: Int, b: Int}", "NULL", `[k \in {"a", "b"} |-> v]`, "\x00\x00", `{"a":null,"b":null}`},
 		{"<<Int, Int>>", "NULL", `[k \in 1..2 |-> v]`, "\x00\x00", `[null,null]`},
+		// A NULL and an unset value together are boxed.
+		{"Int", "NULL, u", "IF r.body = 1 THEN v ELSE u", "\x00", "null"},
+		{"Int", "NULL, u", "IF r.body = 1 THEN v ELSE u", "\x01\x00", "null"},
+		{"Int", "NULL, u", "IF r.body = 1 THEN v ELSE u", "\x01\x01\x02", "1"},
+		{"{n: Int}", "NULL", "IF r.body = 1 THEN [n |-> v] ELSE 0", "\x00", `{"n":null}`},
 		{"Int", "0", "v", "\x02", "1"},
 	} {
 		s := cell(t, c.declared, c.start, c.body)
@@ -24,15 +27,6 @@ func TestADeclaredReplyHasRoomForWhatMayHaveNoValue(t *testing.T) {
 			t.Errorf("%s as %s, with v = %s at first: %q is %s, not %s", c.body, c.declared, c.start, c.encoded, got, c.want)
 		}
 	}
-}
-
-// A NULL and an unset value together are boxed, and nothing is known of what a boxed value holds.
-func TestADeclaredReplyHasRoomForANullInABoxedValue(t *testing.T) {
-	var wrong error
-	if cell(t, "Int", "NULL, u", "IF r.body = 1 THEN v ELSE u").Resources[0].Write.Kind == schema.Int {
-		wrong = errors.New("the reply can only be an integer, so the node stops at the first request")
-	}
-	known.Issue(t, "a-null-reply-stops-the-node", wrong)
 }
 
 // cell compiles a design that replies with body, of a declared type, and then stores the request in v.

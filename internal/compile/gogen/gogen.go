@@ -100,6 +100,9 @@ func Generate(p *types.Program, options Options) (*Output, error) {
 	for _, text := range options.Strings {
 		g.symbol(text, false)
 	}
+	for _, name := range p.Unboxed {
+		g.symbol(name, true)
+	}
 	g.findCarriers()
 	var machines []*machine
 	for _, role := range p.Roles {

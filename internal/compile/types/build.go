@@ -77,6 +77,7 @@ func (c *checker) text(s string) *Expr {
 }
 
 func (c *checker) model(name string) *Expr {
+	c.noteModel(name)
 	if name == DefaultInitValue {
 		return c.node(Expr{Op: ir.OpModelValue, Type: unsetType, Str: name})
 	}

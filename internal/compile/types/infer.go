@@ -26,6 +26,7 @@ type checker struct {
 	boxings    []*boxing
 	bodies     map[*ir.Step][]ir.Stmt
 	grew       bool
+	models     []string            // the model values of compiled code, sorted
 	owners     map[string]*Process // by id, as text
 
 	role      *Role

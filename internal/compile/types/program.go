@@ -13,6 +13,8 @@ type Program struct {
 	Roles     []*Role
 	Resources []*Resource
 	Rules     []*Function // of migrations; each takes and gives a boxed value
+	// Unboxed lists the model values that a reply may take out of a box, and that must therefore be symbols.
+	Unboxed []string
 	// Notes lists the boxed values, and the expressions that can only fail.
 	Notes []diag.Note
 	// Doomed lists the assignments that can only fail. The model may pass over those, and a node cannot.
@@ -62,6 +64,8 @@ type Resource struct {
 	Arms bool
 
 	declared bool
+	plain    *Type            // Write as it is declared, with room for the NULLs of values that are not boxed
+	given    map[string]*Type // what steps write, by id
 }
 
 // Local is a bound name. One with a Value is computed at most where it is

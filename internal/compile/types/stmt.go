@@ -349,6 +349,7 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	r := s.Resource
 	value := c.expr(w.Value, sc)
 	want := value.Type
+	var wider *Type // than want, for what a boxed value may hold
 	given := value.Type.structured()
 	send := func(message *Type) *Type {
 		c.admitAbsent(r, message)
@@ -360,21 +361,22 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	case layout.Link, layout.EarlyLink, layout.ReliableLink:
 		want = send(value.Type)
 	case layout.Multicast, layout.EarlyMulticast:
-		body := given.Field("body")
+		body := bodyOf(given)
 		to := given.Field("to").structured()
 		if given.Kind == Boxed {
-			body = given
 			to = SetOf(given)
 		} else if to.Kind != Set {
 			to = SetOf(BoxedType)
 		}
 		want = RecordOf(castFields, send(body), to)
 	case layout.Port, layout.EarlyPort:
-		c.admitAbsent(r, given.Field("body"))
-		want = RecordOf(portFields, r.Write, IntType, IntType)
+		c.admitAbsent(r, bodyOf(given))
+		want = RecordOf(portFields, r.plain, IntType, IntType)
+		wider = RecordOf(portFields, r.Write, IntType, IntType)
 	case layout.External:
 		c.admitAbsent(r, value.Type)
-		want = r.Write
+		want = r.plain
+		wider = r.Write
 	case layout.Fence:
 		want = IntType
 	case layout.Boot:
@@ -386,6 +388,10 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	}
 	if !fits(value.Type, want) {
 		c.errorf(w.Pos, "%s takes %s, but here it gets %s", w.View.Param, want, value.Type)
+	}
+	if wider != nil && wider.id != want.id {
+		value = c.convert(value, BoxedType)
+		want = wider
 	}
 	s.Value = c.convert(value, want)
 	return []*Stmt{s}
