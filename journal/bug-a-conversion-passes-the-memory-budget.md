@@ -1,11 +1,17 @@
-# Converting data to a changed design passes the memory budget
+# Converting data to a changed design passed the memory budget
 
-**Found by** a model, by reading. **Still open.**
+**Found by** a model, by reading.
 
-**How it showed.** One group of three had 170 MB and `--memory 400`. An upgrade that adds a field took its hosts to 724, 725 and 798 MiB resident. It completed, but a cgroup of that size would have killed them.
+**How it showed.** One group of three had 170 MB and `--memory 400`. An upgrade that adds a field took its hosts to between 836 and 961 MiB resident, and its reversal to 1,056. A cgroup of the budget's size would have killed them.
 
-**Cause.** `convert.State` takes a node's whole state as one string, and builds each variable and then the result beside it: 64 MiB more for 16 MiB, before the node loads that. It does so for any change of design. The rehearsal also runs before the budget is set.
+**Cause.** The conversion took a node's whole state as one string, and built each variable and then the result beside it, for any change of design.
 
-**Why it is open.** Fewer copies would still leave two, and the store fills three quarters of its budget. The conversion has to stream from the checkpoint into the node, and a rule of a migration takes a whole variable. That was not tried.
+**Fix.** A variable of over 1 MiB is converted as it flows from the checkpoint into the node. The same upgrade and its reversal peak at 212 to 221 MiB.
 
-**Test.** `TestAConversionFitsInTheRoomThatTheStoreLeaves` in `disk/convert` is expected to fail.
+**Not chosen.** A temporary file needs as much disk again, and a rehearsal writes nothing.
+
+**Tests.** `TestAConversionFitsInTheRoomThatTheStoreLeaves` in `disk/convert` now measures live memory for a table, since a stream allocates as much as it reads. `TestALargeVariableIsConvertedAsASmallOneIs` compares the two ways.
+
+**Cost.** A stream must know its size, so such a variable is converted twice, and the checkpoint is read twice more for each, and once more in all. The time was not measured.
+
+**Not fixed.** [A variable that a rule reads](bug-a-rule-reads-a-large-variable-whole.md) is still held whole.

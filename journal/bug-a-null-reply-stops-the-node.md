@@ -14,4 +14,8 @@ A second tester found it again where a function becomes a declared record or tup
 
 **Cost.** A byte in each such place.
 
-**Not fixed.** `TestADeclaredReplyHasRoomForANullInABoxedValue` is expected to fail. Boxing every reply that a step makes of a boxed value would change the format of designs that work. A port with declared commands or orders keeps its type as written, so such a reply still fails its step there, as does a `NULL` inside a boxed value.
+**Boxed values, and commands.** Those two cases were left at first. A place that gets a boxed value now gains each model value of the compiled code, one optional layer for each, so a client still sees the declared type.
+Boxing the place would have turned `{}` into `[]` for JSON clients, and hidden its fields from declared answers. A link's message is boxed there, since steps compute on it.
+A port with commands or orders widens like any other, and each form of answer takes the absent value. `TestANullInAReplyIsAnswered` in `e2e` runs them on a real node.
+
+Every reply of a port with such a place is boxed on its way out, if the design has a model value. No bundled design's code changed.

@@ -85,7 +85,7 @@ func (m *member) rebuild(events uint64) (*node.Node, error) {
 		}
 	}
 	if last.Position > 0 {
-		load := func(c *record.Checkpoint, state *wire.Reader) error { return m.restore(n, c, state) }
+		load := func(c *record.Checkpoint, state *wire.Reader) error { return m.restore(n, h.Disk, c, state) }
 		if err := record.StreamCheckpoint(h.Disk, last, load); err != nil {
 			return nil, err
 		}

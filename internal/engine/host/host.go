@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"maps"
 	mathrand "math/rand/v2"
@@ -27,6 +28,7 @@ import (
 	"instep/internal/engine/network/link"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
@@ -430,19 +432,30 @@ func (r recovering) Reset() {
 
 func (r recovering) Restore(c *record.Checkpoint, state *wire.Reader) error {
 	m := r.members[c.Slot]
-	return m.restore(m.Node, c, state)
+	return m.restore(m.Node, r.Disk, c, state)
 }
 
-// restore loads one of the member's checkpoints into a new node.
-func (m *member) restore(n *node.Node, c *record.Checkpoint, state *wire.Reader) error {
-	if h := m.host; !record.SameSchema(c.Schema, h.schema) {
-		converted, err := convert.State(c.Schema, state.Rest(), h.Design, m.place.Index, binaries{h})
-		if err != nil {
-			return fmt.Errorf("it was written by another design, and %w", err)
-		}
-		*state = wire.NewReader(converted)
+// restore loads one of the member's checkpoints, which is in data, into a new node.
+func (m *member) restore(n *node.Node, data fs.FS, c *record.Checkpoint, state *wire.Reader) error {
+	h := m.host
+	if record.SameSchema(c.Schema, h.schema) {
+		return n.Restore(c.Progress, state)
 	}
-	return n.Restore(c.Progress, state)
+	again := func(read func(*wire.Reader) error) error {
+		file := record.CheckpointFile{Slot: c.Slot, Position: c.Place.Position}
+		return record.ScanCheckpoint(data, file, func(_ *record.Checkpoint, state *wire.Reader) error {
+			state.OnFetch(tune.Brake)
+			return read(state)
+		})
+	}
+	err := convert.Load(convert.Stored{Schema: c.Schema, State: state, Again: again}, h.Design, m.place.Index, binaries{h}, func(state *wire.Reader) error {
+		state.OnFetch(tune.Brake)
+		return n.Restore(c.Progress, state)
+	})
+	if err != nil {
+		return fmt.Errorf("it was written by another design, and %w", err)
+	}
+	return nil
 }
 
 func (r recovering) Replay(slot int, events string) error {

@@ -9,6 +9,7 @@ import (
 	"instep/internal/engine/disk/wal"
 	"instep/runtime/node"
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // WrittenBy gives the design that last wrote to a data folder, or nil if it has no log.
@@ -74,5 +75,5 @@ func requireSettled(folder *record.Folder, last []record.CheckpointFile) error {
 func (h *Host) rehearseNode(data fs.FS, file record.CheckpointFile) error {
 	m := h.members[file.Slot]
 	m.Node = node.New(h.Design, m.place.Index, m)
-	return record.StreamCheckpoint(data, file, recovering{h}.Restore)
+	return record.StreamCheckpoint(data, file, func(c *record.Checkpoint, state *wire.Reader) error { return m.restore(m.Node, data, c, state) })
 }

@@ -19,7 +19,7 @@ func (t transfer) requireRoundTrip(stored, undone []variable) error {
 	}
 	var initial []variable
 	for i, v := range stored {
-		if !v.Durable {
+		if !v.Durable || v.source != nil {
 			continue
 		}
 		if again[i].encoded != "" {
@@ -45,7 +45,7 @@ func (t transfer) requireRoundTrip(stored, undone []variable) error {
 func emptied(vars []variable) []variable {
 	vars = slices.Clone(vars)
 	for i := range vars {
-		vars[i].encoded = ""
+		vars[i] = variable{Var: vars[i].Var}
 	}
 	return vars
 }

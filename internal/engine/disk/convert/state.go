@@ -27,6 +27,9 @@ type Versions interface {
 type variable struct {
 	schema.Var
 	encoded string
+	// One that is too large to hold has a source that begins with it or, once it is converted, a flow.
+	source Source
+	flow   flow
 }
 
 // Initial encodes the initial state of node index.
@@ -36,18 +39,13 @@ func Initial(d *node.Design, index int) (string, error) {
 	return initial.String(), err
 }
 
-// State re-encodes the state of node index for the design d. Durable variables are
-// migrated, and then matched by name. The others, and new ones, get their initial values.
-// It fails if that would lose data which no migration gives up.
-func State(old *schema.Schema, state string, d *node.Design, index int, versions Versions) (string, error) {
+// begin prepares the change of node index to the design d, and gives its initial state there.
+func begin(old *schema.Schema, d *node.Design, index int, versions Versions) (t transfer, initial string, err error) {
 	if len(old.Nodes) != len(d.Schema.Nodes) {
-		return "", fmt.Errorf("that had %d nodes", len(old.Nodes))
+		return t, "", fmt.Errorf("that had %d nodes", len(old.Nodes))
 	}
-	initial, err := Initial(d, index)
-	if err != nil {
-		return "", err
-	}
-	return transfer{old, d.Schema, index, versions}.state(state, initial)
+	initial, err = Initial(d, index)
+	return transfer{old, d.Schema, index, versions}, initial, err
 }
 
 // transfer is one node's change from one design to another.
@@ -57,31 +55,22 @@ type transfer struct {
 	versions Versions
 }
 
-func (t transfer) state(state, initial string) (string, error) {
+// variables gives the target's variables, with the stored data in them.
+func (t transfer) variables(stored []variable, initial string) ([]variable, error) {
 	fresh, err := split(varsOf(t.to, t.index), initial)
 	if err != nil {
-		return "", err
-	}
-	stored, err := split(varsOf(t.from, t.index), state)
-	if err != nil {
-		return "", err
+		return nil, err
 	}
 	if err := requireKnownLevel(t.from, durable(stored), t.to); err != nil {
-		return "", err
+		return nil, err
 	}
 	if err := t.carry(stored, fresh); err != nil {
-		return "", err
+		return nil, err
 	}
 	if t.from.IsAfter(t.to) {
-		if err := t.requireRoundTrip(stored, fresh); err != nil {
-			return "", err
-		}
+		return fresh, t.requireRoundTrip(stored, fresh)
 	}
-	var converted strings.Builder
-	for _, v := range fresh {
-		converted.WriteString(v.encoded)
-	}
-	return converted.String(), nil
+	return fresh, nil
 }
 
 // carry puts the data of the source's durable variables in the target's. Those that get none stay as they are.
@@ -123,6 +112,8 @@ func requireKnownLevel(old *schema.Schema, stored []variable, s *schema.Schema) 
 	return nil
 }
 
+var errMisfit = errors.New("its state does not fit its schema")
+
 // split cuts an encoded state into its variables.
 func split(vars []schema.Var, state string) ([]variable, error) {
 	in := wire.NewReader(state)
@@ -133,10 +124,10 @@ func split(vars []schema.Var, state string) ([]variable, error) {
 		if in.Bad() {
 			break
 		}
-		values[i] = variable{v, state[at:in.Offset()]}
+		values[i] = variable{Var: v, encoded: state[at:in.Offset()]}
 	}
 	if in.Bad() || in.Rest() != "" {
-		return nil, errors.New("its state does not fit its schema")
+		return nil, errMisfit
 	}
 	return values, nil
 }
@@ -206,8 +197,13 @@ func (m *migrator) arguments(rule schema.Rule) (string, error) {
 
 // fill puts the data in place of the target's initial values.
 func (m *migrator) fill(fresh []variable) error {
-	put := func(i int, encoded string, t *schema.Type) error {
-		converted, err := m.whole(encoded, t, fresh[i].Type)
+	put := func(i int, v variable) (err error) {
+		var converted []byte
+		if v.source != nil {
+			fresh[i].flow, err = m.flowOf(v, fresh[i].Type)
+		} else {
+			converted, err = m.whole(v.encoded, v.Type, fresh[i].Type)
+		}
 		if err != nil {
 			return fmt.Errorf("variable %s cannot be converted: %w", fresh[i].Name, err)
 		}
@@ -229,13 +225,16 @@ func (m *migrator) fill(fresh []variable) error {
 		if err != nil {
 			return err
 		}
-		if err := put(j, v.encoded, v.Type); err != nil {
+		if v.flow.write != nil {
+			continue // this is a round trip, and no migration touches it
+		}
+		if err := put(j, v); err != nil {
 			return err
 		}
 	}
 	for i, v := range fresh {
 		if boxed, ok := m.made[v.Name]; ok && v.Durable {
-			if err := put(i, boxed, boxedType); err != nil {
+			if err := put(i, variable{Var: schema.Var{Type: boxedType}, encoded: boxed}); err != nil {
 				return err
 			}
 		}

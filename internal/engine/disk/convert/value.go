@@ -2,6 +2,7 @@ package convert
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -18,6 +19,9 @@ type converter struct {
 	in    wire.Reader
 	out   []byte
 	err   error
+	// sink, if set, takes out bit by bit. It cannot while some containers are watching their keys.
+	sink     io.Writer
+	watching int
 }
 
 var boxedType = &schema.Type{Kind: schema.Boxed}
@@ -65,7 +69,9 @@ func (c *converter) value(from, to *schema.Type) {
 		c.symbol(to)
 		return
 	case from.Kind != to.Kind || from.Kind == schema.Union || from.Absent != to.Absent || len(from.Items) != len(to.Items):
+		c.watching++
 		c.write(c.read(from), to)
+		c.watching--
 		return
 	}
 	switch from.Kind {
@@ -79,15 +85,7 @@ func (c *converter) value(from, to *schema.Type) {
 		if from.Kind == schema.Log {
 			c.out = wire.AppendInt(c.out, c.in.Int())
 		}
-		keys := c.newKeys(to)
-		for range c.count() {
-			start := len(c.out)
-			if from.Kind == schema.Func {
-				c.value(from.Key, to.Key)
-			}
-			c.value(from.Elem, to.Elem)
-			keys.add(start)
-		}
+		c.items(from, to)
 	case schema.Tuple:
 		for i := range from.Items {
 			c.value(from.Items[i], to.Items[i])
@@ -102,6 +100,26 @@ func (c *converter) value(from, to *schema.Type) {
 		}
 	default:
 		c.boxed()
+	}
+}
+
+// items converts the count and the items of a container.
+func (c *converter) items(from, to *schema.Type) {
+	keys := c.newKeys(to)
+	for range c.count() {
+		start := len(c.out)
+		if keys != nil {
+			c.watching++
+		}
+		if from.Kind == schema.Func {
+			c.value(from.Key, to.Key)
+		}
+		c.value(from.Elem, to.Elem)
+		if keys != nil {
+			keys.add(start)
+			c.watching--
+		}
+		c.flush(chunk)
 	}
 }
 
@@ -201,6 +219,7 @@ func (c *converter) boxed() {
 			if tag == schema.TagFunc {
 				c.boxed()
 			}
+			c.flush(chunk)
 		}
 	default:
 		c.in.Fail()
