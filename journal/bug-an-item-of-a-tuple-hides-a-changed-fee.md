@@ -15,6 +15,7 @@
 
 **What failed.** A part used to be named through any collections, so a changed item seemed to change its sequence's length, and `Append(log, n + 1)` would have been refused. Parts now have their depth.
 Requiring that `count` differs in `count := count + 2` needed a second request in the model, and shows nothing; it is left out.
+Asking that all of a function's body differs for each key refused a page of keys and values in turn, in the case `backup-records-no-migrations`. Each arm now counts for its own keys.
 A place must also differ from the whole old version, lest two edits cancel. That refused a new arm that the old version never takes, in the case `deleted-migration-runs-its-back`.
 
 **Cost.** More harmless edits need a wider model or a waiver, such as a changed operand of `Max(0, x)` if `x` is never negative.

@@ -123,10 +123,12 @@ func TestAnotherSpellingIsPassed(t *testing.T) {
 func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
 	const reply = "balance |-> balance]"
 	for name, edits := range map[string][]string{
-		"a reply":                {reply, "balance |-> balance + 1]"},
-		"a new stored variable":  append(withVariable("total = 0, \\* @durable"), charge, charge+" total := total + 1;"),
-		"a new volatile one":     append(withVariable("asks = 0,"), "if (self = 1 /\\", "asks := 1 - asks; if (self = 1 /\\", reply, "balance |-> balance + asks]"),
-		"a local name's reply":   {reply, "balance |-> LET shown == balance + 1 IN IF shown > 1 THEN shown ELSE 0]"},
+		"a reply":               {reply, "balance |-> balance + 1]"},
+		"a new stored variable": append(withVariable("total = 0, \\* @durable"), charge, charge+" total := total + 1;"),
+		"a new volatile one":    append(withVariable("asks = 0,"), "if (self = 1 /\\", "asks := 1 - asks; if (self = 1 /\\", reply, "balance |-> balance + asks]"),
+		"a local name's reply":  {reply, "balance |-> LET shown == balance + 1 IN IF shown > 1 THEN shown ELSE 0]"},
+		"every second item": append(withVariable("page = <<>>, \\* @durable"), charge,
+			charge+" with (n = Fee(0)) { page := [j \\in 1..2 |-> IF j = 1 THEN 0 ELSE n + log[applied]]; };", "Append(log, r.body)", "Append(log, r.body + 1)"),
 		"another deposit":        {"Append(log, r.body)", "Append(log, r.body + 1)"},
 		"a request that it bars": {"r.body > 0", "r.body > 1"},
 	} {

@@ -214,13 +214,14 @@ func (t *tracer) onStatement(s ir.Stmt, outer route) (given []influence) {
 	t.route = t.goInto(outer, outer.to(s))
 	_, isLet := s.(*ir.Let)
 	t.assigned = nil
-	fillsItems := false
 	if assign, ok := s.(*ir.Assign); ok {
-		t.assigned, fillsItems = assign.Var, t.loops > 0 && len(assign.Path) > 0
+		if t.assigned = assign.Var; t.loops > 0 && len(assign.Path) > 0 {
+			t.forEach(assign.Value)
+		}
 	}
 	for i, e := range operandsOf(s) {
 		if given = append(given, t.of(*e)); !isLet {
-			t.station(*e, given[i].flowing(), i == 0 && fillsItems)
+			t.station(*e, given[i].flowing(), false)
 		}
 	}
 	return given

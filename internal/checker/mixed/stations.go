@@ -56,7 +56,7 @@ func (t *tracer) goInto(outer, inner route) route {
 func (t *tracer) meet(e *ir.Expr, given []influence) {
 	once, twice := noEdits, noEdits
 	if e.Op == ir.OpFunc || e.Op == ir.OpMap {
-		once = given[0].flowing() // for another key
+		t.forEach(e.Args[0])
 	}
 	for _, f := range given {
 		if edits := f.flowing(); edits != noEdits {
@@ -66,7 +66,20 @@ func (t *tracer) meet(e *ir.Expr, given []influence) {
 	}
 	for i, f := range given {
 		if twice != noEdits && !t.isRunningTotal(e, e.Args[i]) {
-			t.station(e.Args[i], new(big.Int).And(twice, f.flowing()), e.Op == ir.OpFunc || e.Op == ir.OpMap)
+			t.station(e.Args[i], new(big.Int).And(twice, f.flowing()), false)
+		}
+	}
+}
+
+// forEach makes a station of what gives an item for each key or round. An arm of a conditional is that for its own keys.
+func (t *tracer) forEach(e *ir.Expr) {
+	if !isConditional(e) {
+		t.station(e, t.of(e).flowing(), true)
+		return
+	}
+	for i, arg := range e.Args {
+		if i%2 == 1 || i == len(e.Args)-1 {
+			t.forEach(arg)
 		}
 	}
 }
