@@ -12,11 +12,11 @@ With that fixed too, six left none, by the checkers' verdict and by a replay.
 **Cost.** Twice the copies, on the network and on the disks, whose budget for them is unchanged. These are from five groups on five network namespaces of one overloaded machine, at about 1,300 requests a second.
 The effect on the rate and latency of a busy cluster was not measured. A cluster on one machine is as before.
 
-| For each request | One keeper, two runs | Two keepers, one run |
+| For each request | One keeper, two runs | Two keepers, two runs |
 | --- | --- | --- |
-| Bytes that the machines sent | 2,140 and 1,880 | 2,750 |
-| The hosts' processor time, ms | 1.66 and 1.64 | 1.75 |
-| The checkers', ms | 0.65 and 0.55 | 0.69 |
+| Bytes that the machines sent | 2,140 and 1,880 | 2,750 and 2,930 |
+| The hosts' processor time, ms | 1.66 and 1.64 | 1.75 and 1.77 |
+| The checkers', ms | 0.65 and 0.55 | 0.69 and 0.73 |
 
 **What is left.** A host that no keeper hears goes on serving. If it then loses its disk, the steps whose messages others have read are recorded nowhere, and no check can pass them.
 That takes three machines, or a cluster of one or two, or keepers that are far behind. A checker that stays short of processor time or memory still leaves [gaps](../docs/limits.md) too.
