@@ -14,7 +14,9 @@
 **What failed.** Following a changed `await` through all stored data refused a larger window, which only lets a step come sooner. It is followed only where the step stores a constant, or sets a volatile variable.
 
 **Cost.** A check with edits that are never seen takes longer, so the trials of an edit are thinned out while they show nothing new.
-At `--effort 0.01`, a change of the store's `DeadBeats` was refused for 8 edits before, and is for 9 now.
+At `--effort 0.01`, a change of the store's `DeadBeats` was refused for 8 edits before, and for 9 with the first form of this fix.
+With that form, on a busy machine, `TestTheStoreMayGainAndLoseACommand` took 63 s of processor time in place of 50, and the upgrade from 262fd4c's store needed 14 more waivers at `--effort 0.03`.
+The manual's `DEBIT` passes five of the store's checks, each at its default share of the search.
 A moved assignment that is the same only by an invariant needs a waiver.
 
 **What is left.** An edit is not followed through a message. An assignment that moves while a migration renames its variable is compared only on the same operands.
