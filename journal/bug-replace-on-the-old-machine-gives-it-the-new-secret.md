@@ -7,6 +7,7 @@
 **Cause.** The tool saves each stage of the secret in its own folder, and never asked whose that was. A repeated `replace` and `rotate finish` had the same mistake.
 
 **Fix.** No command takes a folder on to a cluster file in which all the hosts that have run there are replaced.
+The first form of this knew such a host only by its data. Another tester (a model) ran `replace` on a machine whose data disk had died, so its file of messages now counts too.
 
 **Test.** `TestAnOldMachinesFolderNeverGetsTheNextSecret`.
 

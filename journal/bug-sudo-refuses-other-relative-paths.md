@@ -6,6 +6,6 @@
 
 **Cause.** [The earlier fix](bug-sudo-refuses-a-relative-dir.md) mended the one argument that had been shown.
 
-**Fix.** Arguments are tagged as paths, and all of them are made absolute before root changes its user. One that goes into the cluster's folder and out again by a link is left as it is, and so is still opened as that user.
+**Fix.** Arguments are tagged as paths, and all of them are made absolute before root changes its user. One that goes into the cluster's folder and out again by a link is left as it is, and so is [opened as that user](bug-a-link-into-the-folder-lets-its-user-aim-root.md).
 
 **Test.** `TestRootGivesNothingAwayAndRunsNothingAsItself`.

@@ -219,6 +219,7 @@ func TestAnOldMachinesFolderNeverGetsTheNextSecret(t *testing.T) {
 
 	// A run that a machine misses leaves the old secret in force.
 	f.stop(1, 2)
+	succeed(t, os.RemoveAll(f.folders[2].DataDir(2)))
 	must(f.Replace(t.Context(), moves))
 	f.start(1)
 	_, err = f.file(2).Replace(t.Context(), moves)

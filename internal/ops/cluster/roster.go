@@ -85,7 +85,7 @@ func (f *Folder) catchUp(ctx context.Context, hosts []int, moving []string) ([]d
 // refuseReplacedFolder refuses to go on to a cluster in which all hosts that have run in this folder are replaced,
 // since the cluster's next secret would be saved on their disk.
 func (f *Folder) refuseReplacedFolder(next *deploy.Cluster) error {
-	own := slices.DeleteFunc(f.allHosts(), func(h int) bool { return !f.HasRun(h) })
+	own := slices.DeleteFunc(f.allHosts(), func(h int) bool { return !f.WasStarted(h) })
 	if len(own) == 0 || slices.ContainsFunc(own, func(h int) bool { return next.Hosts[h].Generation == f.Hosts[h].Generation }) {
 		return nil
 	}

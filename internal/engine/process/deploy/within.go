@@ -3,18 +3,16 @@ package deploy
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
 // Absolute gives a name without "..", from the root, for what the kernel takes a name to mean.
 // filepath.Abs drops ".." as text, which leads elsewhere if it follows a symbolic link. Other links are kept.
 func Absolute(name string) (string, error) {
-	if !filepath.IsAbs(name) {
-		current, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		name = current + "/" + name
+	name, err := fromRoot(name)
+	if err != nil {
+		return "", err
 	}
 	last := strings.LastIndex(name+"/", "/../")
 	if last < 0 {
@@ -25,29 +23,47 @@ func Absolute(name string) (string, error) {
 	return filepath.Join(above, name[end:]), err
 }
 
-// IsWithin reports whether the way to a file, which need not exist, leads through a folder or ends there.
-// A name with ".." counts if it does so as text, or as the kernel reads it.
+// mostLinks is how many symbolic links Linux follows for one name.
+const mostLinks = 40
+
+// IsWithin reports whether the way to a file, which need not exist, ends at a folder or takes any name from it.
+// It goes a part at a time, as the kernel does, and for a relative name also the way by which the current folder was entered.
 func IsWithin(name, dir string) bool {
-	folder, err := os.Stat(dir)
-	if err != nil {
+	folder, missing := os.Stat(dir)
+	name, err := fromRoot(name)
+	if missing != nil || err != nil {
 		return false
 	}
-	for _, absolute := range []func(string) (string, error){filepath.Abs, Absolute} {
-		if name, err := absolute(name); err == nil && leadsThrough(name, folder) {
+	at, rest := "/", strings.Split(name, "/")
+	isThere := func() bool {
+		info, err := os.Stat(at)
+		return err == nil && os.SameFile(info, folder)
+	}
+	for links := 0; len(rest) > 0 && links <= mostLinks; {
+		part := rest[0]
+		rest = rest[1:]
+		if !slices.Contains([]string{"", ".", ".."}, part) && isThere() {
 			return true
 		}
-	}
-	return false
-}
-
-func leadsThrough(name string, folder os.FileInfo) bool {
-	for ; name != "/"; name = filepath.Dir(name) {
-		resolved, _ := filepath.EvalSymlinks(name) // it is empty if that part does not exist
-		for ; resolved != "" && resolved != "/"; resolved = filepath.Dir(resolved) {
-			if info, err := os.Stat(resolved); err == nil && os.SameFile(info, folder) {
-				return true
-			}
+		target, err := os.Readlink(filepath.Join(at, part))
+		if err != nil { // it is no link
+			at = filepath.Join(at, part)
+			continue
+		}
+		links++
+		rest = append(strings.Split(target, "/"), rest...)
+		if filepath.IsAbs(target) {
+			at = "/"
 		}
 	}
-	return false
+	return isThere()
+}
+
+// fromRoot puts the current folder before a relative name, and drops nothing.
+func fromRoot(name string) (string, error) {
+	if filepath.IsAbs(name) {
+		return name, nil
+	}
+	current, err := os.Getwd()
+	return current + "/" + name, err
 }
