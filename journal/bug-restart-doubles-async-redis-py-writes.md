@@ -27,24 +27,9 @@ Its client for one server gets an `ASK` that does not name the leader.
 
 **Cause.** A broken connection also makes it close all the others. So every way to a new map repeats what is under way, at any host. Given the treatment above, 5.2.1 and 6.4.0 doubled 59 to 178 increments in two restarts, against 65 before.
 
-**Fix.** Nothing is under way when it does so (gateway/redis/lull.go). Each host that hears of a new leader runs none of that client's commands for 400 ms, and closes its connections after 150 ms.
-Idle ones are closed too, or a client that sends in bursts would later find one dead host while its writes run at the others. It gets nodes' addresses, so that no answer waits behind another group's redirect.
+**Tried: a lull.** Each host that heard of a new leader ran none of that client's commands for 400 ms, and closed its connections after 150 ms, when nothing was under way.
+In two or three restarts, 5.2.1 and 6.4.0 then doubled no increment, where they had doubled 67 to 391. But it [lost writes of a single task's pipeline](bug-a-lull-makes-asyncio-pipelines-lose-writes.md), which had been safe, and was removed.
+It also failed for a write that took over 150 ms, and could not help version 4, which gives no name and sends the same bytes as `redis-cli`.
 
-**Tests.** lull_test.go. `TestAnOldAsyncioClientRepeatsNoWriteWhenALeadMoves` failed without the fix.
-
-**Figures.** Increments applied twice in two or three restarts of 12 groups on three hosts, one run each, at a load average of 60 to 150. After the fix, no call failed.
-
-| Client, with its defaults | Calls | Before | After |
-| --- | --- | --- | --- |
-| 5.2.1 and 6.4.0, 60 tasks | 50,000 each | 208 and 211 | 0 and 0 |
-| The same, all calling at once every 0.7 s | 1,800 each | 67 and 112 | 0 and 0 |
-| 20 tasks with pipelines of five | 45,000 each | 391 and 374 | 0 and 0 |
-| 4.6.0, 60 tasks | 40,000 | 327 | 104 |
-
-**Cost.** That client waits 400 ms whenever any group's lead moves, and up to 3 s while leads keep moving. Its slowest call took 0.4 to 1.4 s. It uses one retry each time, so with retries off it gets a connection error for a command that did not run.
-So does its client for one server.
-
-**Left.** This rests on time, and no rule could do without: a host cannot know which connections to other hosts are one client's.
-
-- A write that takes over 150 ms at that moment is repeated, and so may be any if one host hears of the move late. `TestAnOldAsyncioClientRepeatsNoSlowWriteWhenALeadMoves` is expected to fail.
-- Version 4 gives no name, and sends the same bytes as `redis-cli`, which does not survive a close. `TestANamelessAsyncioClientRepeatsNoWriteWhenALeadMoves` is expected to fail.
+**Left.** These versions are **not fixed**. They keep `MOVED`, and need `ONCE`. A host cannot know which connections to other hosts are one client's, so it cannot pick a moment at which none of them is in use.
+`TestAnOldAsyncioClientRepeatsNoWriteWhenALeadMoves` is expected to fail.

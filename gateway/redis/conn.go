@@ -61,7 +61,6 @@ type conn struct {
 	holdFor   time.Duration // the reply to the gateway's own command that is being run waits this long
 	rushed    int           // one more than the slot whose readers it last waited for, or 0
 	asks      int           // ASKs that no ASKING has followed
-	openedAt  time.Duration
 	active    time.Duration
 	heard     time.Duration // when bytes last came
 
@@ -201,11 +200,6 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 			c.sayLate(e.b, c.holdFor)
 		}
 		c.holdFor = 0
-	case c.isLulled():
-		// It is read on, within a bound, so that its end is seen before its commands would run.
-		c.stream.Pause(c.partial > MaxRequest)
-		c.isAsking = asking
-		return false
 	default:
 		refusal := r.request.fill(r.codec, cmd, args)
 		switch {
@@ -373,7 +367,7 @@ func (c *conn) charge() {
 
 // Backlog implements quota.Client.
 func (c *conn) Backlog() quota.Backlog {
-	waits := c.isPaused || c.place.turn > 0 || c.owed > 0 || c.isLulled() || netio.IsBehind(c.stream)
+	waits := c.isPaused || c.place.turn > 0 || c.owed > 0 || netio.IsBehind(c.stream)
 	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && waits}
 }
 
@@ -494,7 +488,6 @@ func (c *conn) leave() {
 		}
 	}
 	delete(c.door.conns, c.id)
-	delete(c.router.lull.conns, c.id)
 	c.router.stats.Connections--
 	c.router.stats.Departed += c.given
 	c.router.stats.Owed -= c.owed

@@ -36,7 +36,7 @@ func (d *door) accept(stream netio.Conn) netio.Handler {
 	r.lastConn++
 	c := &conn{router: r, door: d, g: d.home, stream: stream, id: r.lastConn, known: r.cluster.Password == "",
 		atHost: d.home == nil, hasLanes: d.home == nil, byHost: d.home == nil,
-		replySize: firstReplySize, openedAt: r.net.Now(), active: r.net.Now()}
+		replySize: firstReplySize, active: r.net.Now()}
 	if d.home == nil {
 		c.g = r.running()
 	} else {

@@ -154,7 +154,6 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 		g.router.window = wideWindow
 	}
 	g.watchSilence()
-	g.router.tickLull()
 	g.door.tick()
 	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {
 		d.tick()

@@ -1,7 +1,6 @@
 package redis
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,35 +12,22 @@ import (
 
 // The clients of these tests do what their libraries do.
 
-// Before version 5 it gives no name. At its fifth MOVED it closes all its connections, and resends what has no reply.
-func TestANamelessAsyncioClientRepeatsNoWriteWhenALeadMoves(t *testing.T) {
+// At its fifth MOVED it closes all its connections, and resends what has no reply.
+func TestAnOldAsyncioClientRepeatsNoWriteWhenALeadMoves(t *testing.T) {
+	const greeting = pyName + oldPyVersion
 	h := newHostRig()
-	h.send("incrby a 1\n")
+	h.send(greeting + "incrby a 1\n")
 	underWay, _ := h.nodes[1].Requests()
 	h.lead(0, false)
 	other := h.another()
-	other.send(strings.Repeat("incrby b 2\n", 5))
+	other.send(greeting + strings.Repeat("incrby b 2\n", 5))
 	h.pass(0, 0)
 	var wrong error
 	if strings.Count(string(other.out), "-MOVED") == 5 {
-		h.reconnect("incrby a 1\n")
+		h.reconnect(greeting + "incrby a 1\n")
 		if resent, _ := h.nodes[1].Requests(); len(underWay)+len(resent) > 1 {
 			wrong = fmt.Errorf("one increment reached its leader %d times", len(underWay)+len(resent))
 		}
-	}
-	known.Issue(t, "restart-doubles-async-redis-py-writes", wrong)
-}
-
-// Once any connection is closed, it closes the others, and resends what has no reply.
-func TestAnOldAsyncioClientRepeatsNoSlowWriteWhenALeadMoves(t *testing.T) {
-	h := newHostRig()
-	slow, other := h.oldAsyncio(1), h.oldAsyncio(0)
-	slow.send("incrby a 1\n")
-	h.moveLead(0, 1)
-	h.pass(lullEnd)
-	var wrong error
-	if other.closed && len(slow.out) == 0 {
-		wrong = errors.New("a connection was closed while another's write was under way")
 	}
 	known.Issue(t, "restart-doubles-async-redis-py-writes", wrong)
 }

@@ -26,8 +26,6 @@ type library struct {
 	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
 	// breaks. So it gets ASK, and where no leader is, its ASKING ends the connection. That command always comes alone.
 	isAsyncPy bool
-	// isOldAsyncPy says that it is an earlier version of that, which closes all its connections when one breaks, too. See lull.go.
-	isOldAsyncPy bool
 }
 
 // setInfo takes what a cluster library says of itself. They all follow a map in which one address has many ranges.
@@ -43,11 +41,7 @@ func (c *conn) setInfo(attribute []byte, value string) {
 		c.libVersion = value
 		// Both of redis-py's clients give one name, but the other waits for each reply.
 		if c.isOneOf("redis-py") && c.owed > 0 && c.entry(c.first).state == held {
-			c.isAsyncPy = c.isAtLeast(7, 2)
-			c.isOldAsyncPy = !c.isAsyncPy
-			if c.isOldAsyncPy {
-				c.router.lull.conns[c.id] = c
-			}
+			c.isAsyncPy = c.isAtLeast(7, 2) // older ones close all their connections when one breaks, too
 			c.entry(c.first).state = answered
 			c.release()
 		}
@@ -87,7 +81,7 @@ func (l *library) hasFewTries() bool { return l.isOneOf("go-redis") }
 // ioredis adds the address in a MOVED to its masters, and would count those groups twice. node-redis would drop writes
 // that are under way at the old addresses. The asyncio client needs a node's address for its ASK.
 func (l *library) needsNodes() bool {
-	return l.isOneOf("ioredis", "iovalkey") || l.isNodeRedis() || l.isAsyncPy || l.isOldAsyncPy
+	return l.isOneOf("ioredis", "iovalkey") || l.isNodeRedis() || l.isAsyncPy
 }
 
 // forgetsOldMasters reports whether a new map harms the client's requests that are under way at an address which is

@@ -87,7 +87,6 @@ func TestSomeLibrariesAreNeverGivenAHostsAddress(t *testing.T) {
 		"client setinfo LIB-VER 6.4.0\nclient setinfo LIB-NAME node-redis\n",
 		"client setinfo LIB-NAME node-redis\nclient setinfo LIB-VER 1.6.0\n",
 		pyName + pyVersion,
-		pyName + oldPyVersion,
 	} {
 		h := newHostRig()
 		h.lead(0, false)
@@ -100,7 +99,7 @@ func TestSomeLibrariesAreNeverGivenAHostsAddress(t *testing.T) {
 		}
 		client := h.another()
 		client.send(greeting + "incrby b 1\n")
-		if h.pass(hintLag, 0); !strings.Contains(string(client.out), " 3300 127.0.0.1:700") {
+		if h.pass(0, 0); !strings.Contains(string(client.out), " 3300 127.0.0.1:700") {
 			t.Errorf("after %q, the redirect is %q", greeting, client.out)
 		}
 	}
@@ -164,5 +163,29 @@ func TestNodeRedis4KeepsItsConnectionToANodeThatLeadsAgain(t *testing.T) {
 	h.pass(2*barredIdle, 0)
 	if client.expect(t, "+OK\r\n+OK\r\n:1\r\n:2\r\n"); client.closed {
 		t.Error("its connection was closed")
+	}
+}
+
+// If one connection of a pipeline breaks, it resends what other nodes have answered with 0 or null, and not what came after that.
+func TestAMoveOfALeadClosesNoConnectionOfAnOldAsyncioClient(t *testing.T) {
+	h := newHostRig()
+	stays, moves := (&rig{Gateway: h.nodes[1].Gateway}).another(), h.another()
+	for _, client := range []*rig{stays, moves} {
+		client.send(pyName + oldPyVersion)
+		client.out = nil
+	}
+	h.lead(0, false)
+	h.router.hints.Announce(0, 1, h.nodes[0].status.Term)
+	stays.send("incrby a 1\n")
+	moves.send("incrby b 1\n")
+	for range 50 {
+		h.pass(10*time.Millisecond, 0, 1)
+	}
+	if stays.closed || moves.closed {
+		t.Error("a connection was closed")
+	}
+	stays.expect(t, ":1\r\n")
+	if !strings.HasPrefix(string(moves.out), movedFromB) {
+		t.Errorf("the reply is %q", moves.out)
 	}
 }

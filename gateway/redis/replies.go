@@ -260,7 +260,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		e.leaveNode(refused)
 	}
 	overtaken, known := l.overtaken()
-	if !known || !c.door.shut && (g.holds(e.arrived) || c.awaitsLull(e)) {
+	if !known || !c.door.shut && g.holds(e.arrived) {
 		return false
 	}
 	if g.leads() && !g.serves() {

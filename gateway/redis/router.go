@@ -42,7 +42,6 @@ type Router struct {
 	lastConn int64
 	askBook
 	rushes
-	lull    lull
 	members []*member // by node, and then by host
 	stats   port.Stats
 	window  int // the work that each node may have
@@ -74,7 +73,7 @@ type chunk struct {
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
 	return &Router{window: window, Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
-		relays: map[int]*relay{}, lull: lull{conns: map[int64]*conn{}},
+		relays:   map[int]*relay{},
 		rushes:   rushes{readers: make([]int32, deploy.Slots), sized: map[int]sized{}},
 		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes)+len(c.Hosts))}
 }

@@ -125,7 +125,7 @@ func endsLine(p []byte, end int) bool { return string(p[end-2:end]) == "\r\n" }
 func (c *conn) takeShort(p []byte) (used int) {
 	r := c.router
 	if !c.known || c.inMulti || c.isAsking || c.skipBytes > 0 || c.skipArgs > 0 || r.Clients.Crowded() ||
-		c.unread() > maxUnread || c.isLulled() {
+		c.unread() > maxUnread {
 		return 0
 	}
 	var l *lane

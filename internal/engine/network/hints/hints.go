@@ -33,7 +33,6 @@ import (
 type Table struct {
 	entries []atomic.Pointer[entry]
 	news    chan int // groups whose leader is on this host, to be announced
-	moves   atomic.Int64
 
 	conditions atomic.Pointer[Conditions]
 
@@ -66,9 +65,6 @@ func (t *Table) Leader(group int) (index int, term int64) {
 	return int(e & (1<<indexBits - 1)), int64(e >> indexBits)
 }
 
-// Moves is how often a group's leader has been replaced by another node.
-func (t *Table) Moves() int64 { return t.moves.Load() }
-
 // Announce says that a node of this host leads. It never blocks, and old news costs nothing.
 func (t *Table) Announce(group, index int, term int64) {
 	t.announce(group, t.entries[group].Load().edition, index, term)
@@ -96,9 +92,6 @@ func (t *Table) raise(group int, edition, leader uint64) bool {
 			return false
 		}
 		if t.entries[group].CompareAndSwap(old, &entry{edition, leader, time.Now()}) {
-			if (leader^old.leader)&(1<<indexBits-1) != 0 {
-				t.moves.Add(1)
-			}
 			return true
 		}
 	}
