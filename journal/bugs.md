@@ -6,22 +6,17 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](bug-failover-doubles-increments.md)
 - [A rolling restart doubled increments of redis-py's asyncio client](bug-restart-doubles-async-redis-py-writes.md)
-- [An edit that is seen in one item of a tuple counts for the others](bug-an-item-of-a-tuple-hides-a-changed-fee.md)
-- [A respelling that fails where the old code did not is shown to agree](bug-a-respelling-can-stop-a-node.md)
+- [An edited condition that is seen in one item of a collection counts for the others](bug-a-condition-is-seen-in-one-item-for-all.md)
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
-- [After a garbled flush, a host refused the log that its shadow had mended](bug-a-mended-log-is-refused.md)
 - [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
-- [A later restart erases the failure of a revival (not fixed)](bug-a-later-restart-erases-a-revivals-failure.md)
-- [A node that sits out a run makes the next one fail (not fixed)](bug-a-node-that-sits-out-a-run-fails-the-next.md)
-- [`split` passed code that it never ran](bug-split-passes-a-branch-that-it-never-ran.md)
-- [A reply of `NULL` on a typed port stopped the node](bug-a-null-reply-stops-the-node.md)
-- [The couriers' own limits keep a plain design's upgrade from being judged (not fixed)](bug-couriers-limits-block-a-plain-upgrade.md)
+- [The id of a process of the model blocks a plain design's upgrade](bug-a-model-only-id-blocks-a-plain-upgrade.md)
 - [The checked upgrade from an earlier release's store was refused](bug-older-release-refused-as-unsafe.md)
-- [A receipt from before a reversal gives a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
+- [A host's fault soon after its checker's gave a gap](bug-a-fault-after-its-checkers-gives-a-gap.md)
 - [A backup does not finish while leaders keep changing](bug-a-backup-does-not-outlive-a-leader.md)
-- [Converting data to a changed design passes the memory budget](bug-a-conversion-passes-the-memory-budget.md)
+- [A migration's rule on a large variable passes the memory budget](bug-a-rule-reads-a-large-variable-whole.md)
 - [Reads of large values that a new leader has not seen stall its other clients](bug-unseen-large-reads-stall-a-group.md)
+- [Flushes of over a second leave writes unknown, and make elections long](bug-slow-flushes-leave-writes-unknown.md)
 - [A command that a user added kept a snapshot from ending](bug-an-added-command-stalls-a-snapshot.md)
 
 ## Fixed
@@ -36,6 +31,8 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The gate passed a design whose check replaced a literal](bug-a-check-with-another-literal-passes-the-gate.md)
 - [A clock that had been fast kept a disk full](bug-a-clock-that-was-fast-keeps-a-disk-full.md)
 - [A comment in a deployed design stopped `verify` and a checked `upgrade`](bug-a-comment-locks-out-a-released-cluster.md)
+- [Converting data to a changed design passed the memory budget](bug-a-conversion-passes-the-memory-budget.md)
+- [A modelled crash restarted from the least initial value](bug-a-crash-restarts-from-the-least-choice.md)
 - [A partition during a rolling upgrade failed a right run](bug-a-cut-during-an-upgrade-fails-a-right-run.md)
 - [A silent name server stopped a host's loop, and made `status` call all nodes unreachable](bug-a-dead-name-server-stops-a-hosts-loop.md)
 - [`check` crashed on a module with its own `DiskWrite`](bug-a-definition-named-diskwrite-crashes-check.md)
@@ -46,39 +43,58 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One start with a fast clock stopped the checker, and everything passed](bug-a-fast-clock-turns-fail-into-pass.md)
 - [A first upgrade from an earlier release that a host refused could be neither finished nor undone](bug-a-first-upgrade-that-a-host-refuses-jams.md)
 - [`down` and `up` failed a right design that keeps nothing on disk](bug-a-full-restart-fails-the-run.md)
+- [A global that one node only wrote was not treated as its state](bug-a-global-that-is-only-written-is-no-state.md)
 - [A node whose snapshot was given up kept its group from electing](bug-a-hollow-node-blocks-an-election.md)
 - [A plain design's read of another node's part passed as no read](bug-a-key-changes-under-a-name.md)
 - [An embedded request changed its fields if a string in it contained "null"](bug-a-key-that-contains-null-changes-an-embedded-request.md)
+- [A later restart erased the failure of a revival](bug-a-later-restart-erases-a-revivals-failure.md)
+- [By a link, the cluster's user could aim root's `backup` at another file](bug-a-link-into-the-folder-lets-its-user-aim-root.md)
 - [A lost log of which a keeper had only heard was forgotten](bug-a-log-that-was-only-heard-of-is-forgotten.md)
 - [Losing the next authority's key blocked rotation for good](bug-a-lost-new-key-ends-all-rotation.md)
+- [After a garbled flush, a host refused the log that its shadow had mended](bug-a-mended-log-is-refused.md)
+- [`check` passed a design that removed a message from a box before it could have arrived](bug-a-message-is-removed-from-another-box.md)
+- [`upgrade` refused a key that gains its migration's field](bug-a-migrated-key-is-refused.md)
+- [A misspelt `@durable` was ignored in silence](bug-a-misspelt-mark-is-ignored.md)
 - [A module named `Aux` could not be built](bug-a-module-named-aux-cannot-be-built.md)
 - [A failed lookup made hosts report every slot as failed](bug-a-name-server-fault-reports-all-slots-failed.md)
 - [`check` and `verify` could not follow a `with` that names an infinite set](bug-a-named-infinite-set-is-never-verified.md)
 - [A nil slice stopped an embedded node](bug-a-nil-slice-stops-an-embedded-node.md)
 - [`build` accepted a node that answers a client of another node of its role](bug-a-node-answers-another-nodes-client.md)
+- [A node that sat out a run made the next one fail](bug-a-node-that-sits-out-a-run-fails-the-next.md)
+- [A reply of `NULL` on a typed port stopped the node](bug-a-null-reply-stops-the-node.md)
+- [An upgrade let a node read a field that only another node had stored](bug-a-part-that-is-nobodys-is-read-stale.md)
 - [A password that was not UTF-8 was changed in silence](bug-a-password-that-is-not-utf8-is-changed.md)
+- [A host that was paused kept the ended secret for its hints](bug-a-paused-host-keeps-the-ended-secret.md)
 - [`period = "0s"` meant one second](bug-a-period-of-zero-is-a-second.md)
 - [One standard port let `split` pass a design whose clients use a channel](bug-a-ping-port-hides-a-channels-split.md)
 - [The first rolling upgrade from the last release failed a right run](bug-a-plain-upgrade-fails-a-right-run.md)
+- [A plain power cut gave a gap, since its copy "was behind"](bug-a-power-cut-is-called-a-copy-behind.md)
+- [A power cut of a checker's machine could give a gap](bug-a-power-cut-of-a-checkers-machine-gives-a-gap.md)
 - [A power cut erased a failure](bug-a-power-cut-turns-fail-into-pass.md)
 - [A plain process that used no mailbox crashed its node](bug-a-process-with-no-mailbox-crashes.md)
 - [A quote in a reply hid a changed fee, and the replicas ended with different balances](bug-a-quote-hides-a-changed-fee.md)
 - [A machine's restart revived a node that keeps nothing on disk](bug-a-reboot-revives-a-forgetful-node.md)
+- [`--dir ../D` named another cluster, from a folder that was entered by a link](bug-a-relative-dir-below-a-link-names-another-cluster.md)
 - [A migration made by an earlier release could not be reversed if it came with a new variable](bug-a-released-migration-cannot-be-reversed.md)
 - [Hosts whose folder was renamed wrote into the cluster that took its name](bug-a-renamed-folder-loses-writes.md)
+- [After Ctrl-C, a second `restart` took two hosts of a group down together](bug-a-repeated-restart-stops-two-nodes-of-a-group.md)
 - [A reversal that was run again ended on the later design](bug-a-repeated-reversal-goes-forward.md)
 - [Two tries of a rotation left two passwords](bug-a-repeated-rotation-leaves-two-passwords.md)
 - [A replaced machine's disk kept its power](bug-a-replaced-disk-keeps-the-secret.md)
 - [A replaced host's log no longer said that it was replaced](bug-a-replaced-host-was-not-told-so.md)
 - [`replace` of one machine at a time gave the verdict `gaps`](bug-a-replaced-machine-leaves-a-gap.md)
+- [A respelling that fails where the old code did not was shown to agree](bug-a-respelling-can-stop-a-node.md)
 - [A restart lost an output's values, though `check` proved that no fault does](bug-a-restart-empties-an-output.md)
 - [An upgrade could not mend a group that a committed entry had stopped](bug-a-rolling-upgrade-cannot-mend-a-stopped-group.md)
 - [`simulate`, `chaos` and `judge` passed a wrong second reply](bug-a-second-reply-is-never-judged.md)
+- [A second start on an empty disk forgot that it was lost](bug-a-second-start-forgets-an-empty-disk.md)
 - [A second `app.Start` in one process got past the host's lock, and released it](bug-a-second-start-in-one-process-takes-the-lock.md)
 - [A slow clock gave a well host a lost tail](bug-a-slow-clock-gives-a-well-host-a-lost-tail.md)
 - [A plain process that kept a table in a global stopped at its first use](bug-a-sole-nodes-table-stops-it.md)
+- [A receipt from before a reversal gave a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
 - [`down` said that a stopped cluster still ran, if another cluster had its ports](bug-a-stopped-released-cluster-is-said-to-run.md)
 - [A stray `cluster.toml` in a parent folder took root's files](bug-a-stray-cluster-file-takes-roots-files.md)
+- [A table's keys were taken for the ids of processes](bug-a-tables-keys-are-taken-for-ids.md)
 - [`TestFollowGoesOnAfterADiskIsReplaced` failed on a busy machine](bug-a-test-copied-a-checkpoint-before-its-log.md)
 - [A test's kill raced with the last order of an upgrade](bug-a-test-raced-with-the-last-order-of-an-upgrade.md)
 - [A later `trust` gave the group to a node that had been left out](bug-a-third-trust-revives-a-given-up-era.md)
@@ -92,17 +108,22 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A specification's `\[\]P` was ignored for safety](bug-always-in-a-spec-is-ignored-for-safety.md)
 - [`acknowledge` exited with 0, and the verdict stayed `fail`](bug-an-acknowledgement-is-undone.md)
 - [`defaultInitValue` in an `Any` was a string, and not `null`](bug-an-any-reply-has-no-null.md)
+- [`upgrade` did not follow an edit into later steps](bug-an-edit-is-not-followed-into-later-steps.md)
 - [`app.Start` revived a node that keeps nothing on disk](bug-an-embedded-forgetful-node-is-revived.md)
 - [A design with an embedded node could not undo a migration](bug-an-embedded-migration-has-no-way-back.md)
 - [An embedded node changed a Go string that was not UTF-8](bug-an-embedded-string-is-changed.md)
 - [A signal during `fallocate` or `statfs` stopped the host](bug-an-interrupted-fallocate-stops-the-host.md)
+- [An edit that was seen in one item of a tuple counted for the others](bug-an-item-of-a-tuple-hides-a-changed-fee.md)
 - [After a reboot, an old copy of a data folder was accepted](bug-an-old-disk-after-a-reboot-repeats-tickets.md)
 - [After a restore, an earlier ticket was called unissued](bug-an-old-ticket-is-called-unissued.md)
 - [A `request` that left out a `Str` field was refused](bug-an-omitted-str-field-is-refused.md)
 - [Whoever overheard one order could give any](bug-an-overheard-order-gives-any-order.md)
 - [The gate missed a replaced operator behind another variable's initial value](bug-an-override-behind-an-initial-value-is-missed.md)
+- [`check` merged a node's addition to its own set with a message that was on its way](bug-an-own-addition-merges-with-a-late-message.md)
+- [With `--unchecked`, a migration that read another node's part lost that data](bug-an-unchecked-migration-reads-another-nodes-part.md)
 - [A message that was added to a mailbox with `to` in an unusual way was never sent](bug-an-unrecognised-send-stays-at-home.md)
 - [A node went on where its design fails in a condition](bug-an-unused-condition-is-not-evaluated.md)
+- [After an upgrade, senders sent a set's old messages again](bug-an-upgrade-sends-old-messages-again.md)
 - [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
 - [Any client could stop an empty group](bug-any-client-can-claim-a-group.md)
 - [Any client with `-py` in its name could be taken for redis-py's asyncio client](bug-any-py-client-is-taken-for-asyncio.md)
@@ -123,6 +144,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`check` took an algorithm from the notes after a module](bug-check-takes-an-algorithm-outside-the-module.md)
 - [A checked reversal lost money](bug-checked-reversal-loses-money.md)
 - [With the lock files deleted, `down` stopped nothing and `up` rewrote live logs](bug-cleaned-lock-files-wreck-live-logs.md)
+- [The couriers' own limits kept a plain design's upgrade from being judged](bug-couriers-limits-block-a-plain-upgrade.md)
 - [After a reboot, a log with a blank sector was taken for one that a power cut had torn](bug-damaged-log-accepted-after-reboot.md)
 - [A host that stayed down switched its group's invariants off](bug-dead-host-switches-invariants-off.md)
 - [Hosts whose own name is 127.0.1.1 never linked over IPv6](bug-debian-own-name-with-ipv6-peers-never-links.md)
@@ -152,6 +174,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Requests of clients that had gone shut a port for good](bug-gone-clients-shut-a-port-for-good.md)
 - [A whole checkpoint beyond the log's end was set aside, and the shorter log accepted](bug-good-checkpoint-discarded.md)
 - [A key was computed without its guard, and stopped the node](bug-guarded-field-is-read-unguarded.md)
+- [Upgraded hosts missed a leader on a host of an earlier release](bug-hints-miss-an-older-hosts-leader.md)
 - [The authority's key could be kept inside the cluster's folder](bug-home-as-folder-holds-the-authoritys-key.md)
 - [Hosts named the leader of a given-up era for good](bug-hosts-point-to-a-given-up-leader.md)
 - [A huge `UNION` hung a node](bug-huge-union-hangs-a-node.md)
@@ -192,6 +215,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One new connection every half second held a follower's restart for 20 s](bug-new-connections-hold-a-restart.md)
 - [No test of real processes could see a missing flush](bug-no-real-test-saw-a-missing-flush.md)
 - [With `--no-split`, an early reply left after the ordinary one that followed it](bug-no-split-turns-replies-round.md)
+- [Names that are not UTF-8, marked PEM files, and very long passwords](bug-odd-names-and-credentials.md)
 - [The new `verify` failed right recordings of plain designs](bug-old-plain-recordings-fail-verify.md)
 - [A `ONCE` that had run was told `OOM` during a restore](bug-once-gets-oom-in-a-restore.md)
 - [Request ids filled the memory of an empty store for good](bug-once-ids-fill-memory-for-good.md)
@@ -203,6 +227,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A gone client with over 1,024 requests took an output's values without end](bug-paused-gone-client-swallows-outputs.md)
 - [A long pause under load left a gap](bug-paused-node-leaves-a-gap.md)
 - [`plan` deleted a folder of the user's, and replaced two files](bug-plan-deletes-the-users-files.md)
+- [A power cut after `plan` left the alerts and the unit empty](bug-plan-does-not-flush-its-ops-files.md)
 - [Two PlusCal options were ignored](bug-pluscal-option-nof-is-ignored.md)
 - [Two clean reboots excused every broken invariant for good](bug-reboots-excuse-broken-invariant.md)
 - [Plain designs that keep their keys were refused](bug-rebuilt-over-the-same-keys-is-refused.md)
@@ -215,9 +240,12 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A migration without `back` that the first host refused blocked every upgrade](bug-refused-migration-blocks-all-upgrades.md)
 - [`register` answered `ok` to an `add` that it did not do](bug-register-confirms-an-add-it-did-not-do.md)
 - [The release's archive lacked `ops/`](bug-release-lacks-ops.md)
+- [`replace` with a machine's own address changed nothing, and said "fenced"](bug-replace-at-the-same-address-claims-a-fence.md)
 - [A machine that was lost during a full stop could not be replaced](bug-replace-cannot-confirm-in-a-full-stop.md)
 - [`replace` told the operator to copy a design that the cluster had left](bug-replace-hands-out-an-old-design.md)
+- [`replace` moved a machine out of the operator's certificate](bug-replace-ignores-the-operators-certificate.md)
 - [`replace` and the commands after it said the wrong thing](bug-replace-misreports.md)
+- [`replace`, run on the old machine, saved the new secret there](bug-replace-on-the-old-machine-gives-it-the-new-secret.md)
 - [`replace` said "fenced", and a seat still counted in two places](bug-replace-splits-a-group.md)
 - [`replicated` confirmed additions that stopped all its replication](bug-replicated-stops-converging-past-64-mib.md)
 - [Requests of clients that had gone piled up without a bound](bug-requests-of-gone-clients-pile-up.md)
@@ -235,10 +263,12 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One bit in a log's unused space made all of a host's nodes unsure](bug-rot-in-unused-space-costs-all-nodes.md)
 - [With two invariants, the verdict named a later event than the first bad one](bug-second-invariant-hides-the-first-bad-event.md)
 - [What one step sent to one box arrived in pieces](bug-sends-of-one-step-arrive-apart.md)
+- [Processes with a `Nonce` variable each drew equal nonces in the model](bug-separate-nonces-are-equal-in-the-model.md)
 - [A node counted only its own keys of a global that others extend](bug-shared-domain-not-refused.md)
 - [`simulate` left out an invariant in silence](bug-simulate-drops-invariant.md)
 - [`simulate` failed an invariant about a process that is only in the model](bug-simulate-judges-an-invariant-about-a-model-only-process.md)
 - [`simulate` passed a design that never answered one name](bug-simulate-passes-a-dropped-word.md)
+- [`simulate` passed over a property without naming it](bug-simulate-passes-over-a-property.md)
 - [`simulate` passed a run that broke a check's invariant](bug-simulate-skips-invariants-of-an-mc-module.md)
 - [Two right migrations lost data when one upgrade ran both](bug-skipped-version-migrates-otherwise.md)
 - [An upgrade that skipped versions left out a migration's rule](bug-skipped-version-skips-a-rule.md)
@@ -250,6 +280,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`split` ignored replies that a client read without taking](bug-split-ignores-replies-that-are-not-taken.md)
 - [An early reply overtook its connection's held ones](bug-split-ignores-the-order-of-replies.md)
 - [The supplied client sent a request only where the design's clients had](bug-split-never-sends-a-request-to-another-node.md)
+- [`split` passed code that it never ran](bug-split-passes-a-branch-that-it-never-ran.md)
 - [Splits were judged with a configuration that replaced compiled code](bug-splits-are-judged-on-replaced-code.md)
 - [A plain host crashed when it reported its variables](bug-status-crashes-plain-host.md)
 - [Clients that read slowly but steadily were disconnected](bug-steady-readers-cut-off.md)
@@ -257,12 +288,14 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A stored set was compiled as always empty](bug-stored-set-is-compiled-as-empty.md)
 - [Under `sudo`, a user who reached the folder by a second group was locked out](bug-sudo-locks-out-a-user-with-a-second-group.md)
 - [Under `sudo`, a relative `--dir` failed from a private folder](bug-sudo-refuses-a-relative-dir.md)
+- [Under `sudo`, only `--dir` could be relative](bug-sudo-refuses-other-relative-paths.md)
 - [Under `sudo`, the user's binary ran as root](bug-sudo-runs-the-users-binary-as-root.md)
 - [A sum gave one group's total](bug-sum-gives-one-groups-total.md)
 - [Taking a message and answering it in one `||` was refused](bug-take-and-send-in-one-statement-is-refused.md)
 - [Tests took a metric's help for its value](bug-tests-took-a-metrics-help-for-its-value.md)
 - [With the `RealSlots` that is compiled, the store failed its own check](bug-the-deployed-store-fails-its-own-check.md)
 - [The changelog gave no working way to upgrade `register` and `replicated`](bug-the-fixed-register-and-replicated-cannot-be-upgraded-to.md)
+- [The model dropped a third equal message to a set](bug-the-model-drops-a-third-equal-message.md)
 - [The prover took different code for the same, and the replicas ended with different balances](bug-the-prover-confuses-names.md)
 - [With many groups on a host, the store filled its own disk, and could not start again](bug-the-store-fills-its-own-disk-for-good.md)
 - [A process saw a message that the model hid from it](bug-thread-sees-message-for-other-node.md)
@@ -280,7 +313,9 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`load` on two machines passed a store that lost every write](bug-two-load-machines-pass-lost-writes.md)
 - [A second reboot made a nonce look reused](bug-two-reboots-make-a-nonce-look-reused.md)
 - [Two replacements that missed each other both exited with 0](bug-two-replacements-split-the-roster.md)
+- [Two runs of `replace` at once left machines with different secrets](bug-two-replaces-split-the-secret-for-good.md)
 - [Two restores at once jammed a cluster](bug-two-restores-jam-a-cluster.md)
+- [`outcome unknown` showed a write that a crash then lost](bug-unknown-shows-an-unflushed-write.md)
 - [An argument that the design never evaluates stopped the node](bug-unneeded-argument-stops-node.md)
 - [`up` just after the folder was moved exited with 0, and the cluster then went down](bug-up-after-a-move-says-that-it-serves.md)
 - [A slow `up` brought an ended password back](bug-up-undoes-a-password-rotation.md)
@@ -300,6 +335,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`verify` failed a dead host's folder that was being deleted](bug-verify-fails-a-folder-being-deleted.md)
 - [`verify` called a true invariant false for `colour\[HostOf\[self\]\]`](bug-verify-fails-right-run.md)
 - [`verify` passed a run that its checker had failed](bug-verify-passes-after-checker-failed.md)
+- [`verify` passed without the log of a host that was running](bug-verify-passes-without-a-running-host.md)
 - [`verify` stopped with an error while a copy was being deleted](bug-verify-trips-on-a-deleted-copy.md)
 - [A set that `with` named changed with a later assignment](bug-with-set-follows-later-assignment.md)
 - [A write that only dropped keys of another node's part was built, and lost](bug-write-to-other-node-not-refused.md)
