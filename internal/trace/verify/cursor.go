@@ -33,7 +33,8 @@ type cursor struct {
 	marked    uint64     // the clock of the marks
 	floor     mirror.Pin // of the marks, or of that skip
 	// awaited is set by the judge when too many reads wait for this host. Cuts then wait for it too.
-	awaited atomic.Bool
+	awaited   atomic.Bool
+	handovers handovers
 
 	// replayed has what this check has handed out, and checked adds what earlier ones had judged.
 	replayed, checked history
@@ -49,6 +50,7 @@ type cursor struct {
 	pending   backlog
 	at        place // the end of what has been handed out
 	stuck     stuck
+	succession
 
 	progress
 	dry  bool  // the last look found nothing more
@@ -64,6 +66,12 @@ type progress struct {
 	// loss is what is missing if nothing more comes, and failure why the log cannot be read on. Either may be empty.
 	loss    *Gap
 	failure string
+}
+
+// succession is what is known of the part that follows a copy.
+type succession struct {
+	successor uint64 // the clock at which it begins; 0 if that is not known yet, and the highest if none is to come
+	isLive    bool   // the copy's stream goes on
 }
 
 // stuck is where a reader last fell short of the end that it had been promised.
@@ -154,6 +162,7 @@ func (c *cursor) open() error {
 	}
 	c.reader.Scratch = make([]byte, readAhead)
 	c.part = p
+	c.succession = succession{}
 	c.skips = false
 	c.goal = 0
 	if !p.continues {
@@ -282,7 +291,7 @@ func (c *cursor) take(clock uint64, batches []batch) {
 // bound is the highest clock that a cut may have for this host's sake.
 func (c *cursor) bound() uint64 {
 	if c.failure != "" || c.supply == coming || c.supply == stalled && c.awaited.Load() {
-		return c.horizon
+		return min(c.horizon, c.handover())
 	}
 	return math.MaxUint64
 }

@@ -137,6 +137,9 @@ func (c *cursor) lookAtCopy(limit int) error {
 	} else if err != nil {
 		return err
 	}
+	if err := c.findSuccessor(status); err != nil {
+		return err
+	}
 	if _, err := c.fill(limit, record.Place{}); err != nil || c.reader == nil {
 		return err
 	}

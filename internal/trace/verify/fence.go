@@ -228,7 +228,7 @@ func (n *node) judgeSighting(s sighting) bool {
 	read := &receipt{at: s.at, owed: s.owed}
 	switch {
 	case peer.published.isLoaded && peer.published.value == s.value, n.excuses(read, peer):
-	case peer.host.horizon < s.at.clock || peer.err != nil:
+	case peer.host.horizon < s.at.clock || peer.err != nil || peer.contests(s.at.clock):
 		return false
 	case peer.failure != nil && earlier(peer.failure, n.failureAt(LayerResource, s.at)) == peer.failure:
 		return false

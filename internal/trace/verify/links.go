@@ -28,6 +28,7 @@ const (
 type boot struct {
 	number   int
 	nonce    uint64
+	began    uint64 // the clock, or 0 if the replay began after the boot
 	model    *model
 	isFirst  bool        // it is known to be the first on its disk
 	state    value.Value // None if the replay began after the boot
@@ -98,6 +99,9 @@ func (m *model) sharedStream(resource, peer int, lane wire.Lane) int {
 func (n *node) beginBoot(nonce uint64, state value.Value) {
 	n.nonce = nonce
 	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, model: n.model, state: state, outboxes: make([]outbox, len(n.inboxes))}
+	if state != value.None {
+		n.boot.began = n.item.clock
+	}
 	if !n.repeating {
 		n.boots = append(n.boots, n.boot)
 	}
@@ -419,6 +423,8 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	hasPassed := sender.host.horizon >= read.at.clock
 	switch {
 	case n.excuses(read, sender):
+	case b == nil && hasPassed && sender.contests(read.at.clock):
+		return false
 	case gap != nil && (b != nil || hasPassed):
 		sender.noteUnrecorded(gap, read.at.clock)
 	case !hasPassed || sender.err != nil:

@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -82,9 +83,10 @@ type run struct {
 	Options
 	recording Recording
 	marks     *marks
-	model     *model  // nil if no log has a header
-	hosts     []*host // that have a node to check
-	nodes     []*node // by group, then by index
+	handovers handovers // that this check and its earlier attempts have found
+	model     *model    // nil if no log has a header
+	hosts     []*host   // that have a node to check
+	nodes     []*node   // by group, then by index
 	groups    []*group
 
 	began, reported time.Time
@@ -107,10 +109,14 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 	if err != nil {
 		return nil, err
 	}
+	known := handovers{}
 	for attempts := 0; ; {
-		r := &run{Options: opts, recording: recording, marks: marks, vouched: marks.JudgedBy, began: began, attempts: attempts}
+		r := &run{
+			Options: opts, recording: recording, marks: marks, handovers: known, vouched: marks.JudgedBy,
+			began: began, attempts: attempts,
+		}
 		result, err := r.check(ctx, d)
-		if errors.Is(err, errNewVersion) || errors.Is(err, errUncut) {
+		if errors.Is(err, errNewVersion) || errors.Is(err, errUncut) || errors.Is(err, errOverlap) {
 			opts.SkipFailure = opts.SkipFailure && marks.moved.IsZero() // the marks have the floors
 			continue
 		}
@@ -206,6 +212,7 @@ func (r *run) prepare(d *Design) (logs *source, err error) {
 	logs = &source{Options: &r.Options}
 	for id, h := range r.recording.Hosts {
 		if c := newCursor(&r.recording, id, r.marks.Hosts[id], &r.Options); len(c.slots) > 0 {
+			c.handovers = maps.Clone(r.handovers)
 			logs.cursors = append(logs.cursors, c)
 			r.hosts = append(r.hosts, &host{
 				Host: h, id: id, prior: r.marks.Hosts[id], follows: r.Follow, awaited: &c.awaited,
@@ -342,6 +349,9 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	}
 	if failed, err := r.outcome(); failed || err != nil {
 		return failed, err
+	}
+	if err := r.decideContests(); err != nil {
+		return false, err
 	}
 	if err := r.collectDebts(); err != nil {
 		return false, err

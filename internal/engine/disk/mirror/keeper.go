@@ -233,7 +233,8 @@ func (k *Keeper) session(ctx context.Context, c *Copier) error {
 	defer hangUp()
 	outlive := context.AfterFunc(ctx, hangUp)
 	request, _ := json.Marshal(c.Request()) // its types cannot fail
-	conn, answer, err := k.client.Load().Stream(connection, c.Host, StreamPath, request)
+	client := k.client.Load()
+	conn, answer, err := client.Stream(connection, c.Host, StreamPath, request)
 	outlive()
 	var grant Grant
 	if err != nil || json.Unmarshal(answer, &grant) != nil {
@@ -243,7 +244,7 @@ func (k *Keeper) session(ctx context.Context, c *Copier) error {
 		return errors.Join(err, c.End(false))
 	}
 	wakeAt(conn, wakeBytes)
-	byHost, err := k.receive(ctx, c, conn)
+	byHost, err := k.receive(ctx, c, conn, client.Generation(c.Host))
 	return errors.Join(err, c.End(byHost))
 }
 
@@ -257,8 +258,9 @@ func (k *Keeper) isThin() bool {
 	return true
 }
 
-// receive stores a stream until it ends, and reports whether it was the host's end that did.
-func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn) (byHost bool, _ error) {
+// receive stores a stream from one generation of a host until it ends, and reports whether it was the host's end that did.
+// A machine that has been replaced is cut off like one that has fallen silent.
+func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn, generation int) (byHost bool, _ error) {
 	var told Advice
 	var toldAt time.Time
 	heard := time.Now()
@@ -284,7 +286,8 @@ func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn) (byHost 
 		if !c.Starved() {
 			fed = now
 		}
-		hasBroken := !errors.Is(readErr, os.ErrDeadlineExceeded) || now.Sub(heard) > hostSilence
+		isReplaced := k.client.Load().Generation(c.Host) != generation
+		hasBroken := !errors.Is(readErr, os.ErrDeadlineExceeded) || now.Sub(heard) > hostSilence || isReplaced
 		switch {
 		case err != nil || now.Sub(fed) > starveTime || isLast && !hasBroken:
 			return false, err

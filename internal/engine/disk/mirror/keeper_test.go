@@ -77,3 +77,40 @@ func TestAStreamIsNotLeftThinWhenTheOthersEnd(t *testing.T) {
 	reader.block("before " + body + " after")
 	await("the copy had a message that no sender had offered", reaches(0, clock.Load()))
 }
+
+func TestAKeeperLeavesAMachineThatIsReplacedWhileItRuns(t *testing.T) {
+	old := startHost(t, machine(t), 0, 0)
+	successor := startHost(t, machine(t), 0, 0)
+	checker := machine(t)
+	share := verdict.Share{Groups: []int{0}, Hosts: []int{0}, Checkers: []string{"first"}}
+	k, err := mirror.OpenKeeper(checker, "first", share, mirror.NewRoom(checker, ""), slog.New(slog.DiscardHandler))
+	must(t, err)
+	defer k.Close()
+	for generation, h := range []*host{old, successor} {
+		roster := machine(t)
+		roster.Hosts[0].Admin, _ = h.serve()
+		roster.Hosts[0].Generation = generation + 1
+		client, err := admin.NewClient(roster)
+		must(t, err)
+		k.Keep(share.Hosts, client)
+		var statuses []mirror.Status
+		isLive := func() bool { return len(statuses) > generation && statuses[generation].State == mirror.Live }
+		for deadline := time.Now().Add(20 * time.Second); !isLive(); time.Sleep(5 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("no live copy of machine %d: %+v", generation+1, statuses)
+			}
+			old.source.Tick(clock.Add(1_000_000))
+			successor.source.Tick(clock.Add(1_000_000))
+			parts, err := mirror.Parts(mirror.Files(checker), 0, 0)
+			must(t, err)
+			statuses = nil
+			for _, p := range parts {
+				status, _ := p.Status() // a damaged one is not live
+				statuses = append(statuses, status)
+			}
+		}
+		if h == successor && !statuses[0].WasLive {
+			t.Errorf("nothing shows where the old machine's log was left: %+v", statuses[0])
+		}
+	}
+}

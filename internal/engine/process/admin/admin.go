@@ -156,6 +156,9 @@ func (c *Client) KeepConnections() {
 	c.http.Transport.(*http.Transport).IdleConnTimeout = time.Minute
 }
 
+// Generation is that of the machine at which the client reaches a host.
+func (c *Client) Generation(host int) int { return c.cluster.Hosts[host].Generation }
+
 // SpeakFor names a host of the caller's machine, so that calls end with ErrReplaced once that has been replaced.
 func (c *Client) SpeakFor(host, generation int) { c.sender = fmt.Sprint(host, generation) }
 

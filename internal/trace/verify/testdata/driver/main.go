@@ -193,6 +193,16 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
 		keepsReceipts = true
 		restart(second, second.Stop)
+	case "wipe-long":
+		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
+		c.Run(4 * time.Second)
+	case "wipe-fenced-before":
+		// The machine that "wipe-long" replaces runs on, and the others refuse it.
+		for _, other := range []int{0, 2} {
+			c.Cut(1, other, true)
+			c.Cut(other, 1, true)
+		}
+		c.Run(3 * time.Second)
 	case "wipe-trimmed":
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
 		c.Run(50 * time.Second)
