@@ -15,13 +15,17 @@ import (
 // maxUncut is the longest stretch of the clock, in microseconds, that may lie between two evaluated cuts.
 const maxUncut = 1e6
 
+// MaxHeld is the default of Options.MaxHeld.
+const MaxHeld = 512 << 20
+
 // debt is a stretch of a group's events after which no cut has been evaluated.
 type debt struct {
 	from, to uint64 // the clocks of its first round and its last; 0 if nothing is owed
 	node     *node  // for whose sake a cut was last left out, if one was
 	// awaitsLog says that a log has been behind what was read from it. The cuts can be had once that has come.
 	awaitsLog bool
-	isSuspect bool // an invariant was false, but the state of a node was not known
+	isSuspect bool  // an invariant was false, but the state of a node was not known
+	bytes     int64 // how many the check had replayed after the first round that awaited a log
 }
 
 func (d *debt) isLong() bool { return d.isSuspect || d.node != nil && d.to > d.from+maxUncut }
@@ -76,13 +80,22 @@ func (g *group) settle() {
 
 // writeOff makes a gap of a debt, unless one of the group's gaps already explains it.
 func (g *group) writeOff(d debt) {
-	if d.node == nil || g.hasGap() {
-		return
+	if d.node != nil && !g.hasGap() {
+		gap := d.gap()
+		*d.node.keep(gap) = *gap
 	}
-	gap := d.node.gap("the invariants were not evaluated while its recording was missing, or behind the others")
-	gap.Unjudged = true
-	gap.Clock = d.from
+}
+
+// gap is what the debt leaves if it is never paid.
+func (d *debt) gap() *Gap {
+	gap := &Gap{Reason: "the invariants were not evaluated while its recording was missing, or behind the others", Unjudged: true, Clock: d.from}
 	gap.Milliseconds = gap.millisecondsTo(d.to)
+	return d.node.ownGap(gap, d.node.events)
+}
+
+// isLate reports whether a debt has waited so long for a log that the verdict shows it as a gap.
+func (r *run) isLate(d *debt) bool {
+	return d.isLong() && r.latest > d.from+uint64(cmp.Or(r.Patience, defaultPatience).Microseconds())
 }
 
 // hasGap reports whether the group has a gap that no lost tail will come of, and that this check will not close.
@@ -101,8 +114,11 @@ func (r *run) collectDebts() error {
 		}
 		g.writeOff(g.overdue)
 		g.overdue = debt{}
-		patience := uint64(cmp.Or(r.Patience, defaultPatience).Microseconds())
-		g.isWrittenOff = g.debt.isLong() && (g.isWrittenOff || !g.debt.awaitsLog || r.latest > g.debt.from+patience)
+		if g.debt.awaitsLog {
+			g.debt.bytes = cmp.Or(g.debt.bytes, r.bytes())
+		}
+		isTooDear := r.isLate(&g.debt) && r.bytes()-g.debt.bytes > cmp.Or(r.MaxHeld, MaxHeld)
+		g.isWrittenOff = g.debt.isLong() && (g.isWrittenOff || !g.debt.awaitsLog || isTooDear)
 		if g.isWrittenOff {
 			g.writeOff(g.debt)
 		}

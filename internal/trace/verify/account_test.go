@@ -175,6 +175,25 @@ func TestInvariantsGoOnWithoutANodeWhoseStateIsNotKnown(t *testing.T) {
 	}
 }
 
+func TestCutsAreMadeUpForHoweverLateTheirLogComes(t *testing.T) {
+	t.Parallel()
+	for invariant, want := range map[string]verify.Verdict{"Behind": verify.Pass, between(0, 400, 500): verify.Fail} {
+		r := simulate(t, "long")
+		k := keeperOf(r, 1)
+		cutOff := k.add(r, 1, r.clockAt(1, 0.2), mirror.Unavailable)
+		opts := followingWith(invariant)
+		opts.Patience = 1
+		opts.Report = func(sofar *verify.Result) {
+			if sofar.Clock >= r.clockAt(0, 1) && slices.ContainsFunc(sofar.Gaps, func(g verify.Gap) bool { return g.Unjudged }) {
+				cutOff.grow(whole, mirror.Unavailable)
+			}
+		}
+		if got := r.run(k.alone(r), opts); got.Result != want {
+			t.Errorf("%s: %v", invariant, got)
+		}
+	}
+}
+
 func TestCutsThatWereGivenUpAreAGapUntilAReplayHasThem(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "long")
@@ -182,6 +201,7 @@ func TestCutsThatWereGivenUpAreAGapUntilAReplayHasThem(t *testing.T) {
 	cutOff := k.add(r, 1, r.clockAt(1, 0.2), mirror.Unavailable)
 	opts := followingWith("Behind")
 	opts.Patience = 1
+	opts.MaxHeld = 1
 	opts.Report = func(sofar *verify.Result) {
 		if sofar.Clock >= r.clockAt(0, 1) && sofar.Unrecorded > 0 {
 			cutOff.grow(whole, mirror.Unavailable)

@@ -47,7 +47,13 @@ func (r *run) verdict() *Result {
 	for _, g := range r.groups {
 		result.Messages += g.messages
 		result.Cuts += g.cuts
-		if g.debt.isSuspect && !g.isWrittenOff && !r.concluded {
+		switch {
+		case g.isWrittenOff || r.concluded:
+		case r.isLate(&g.debt):
+			if !g.hasGap() {
+				result.Gaps = append(result.Gaps, *g.debt.gap())
+			}
+		case g.debt.isSuspect:
 			result.Clock = min(result.Clock, g.debt.from-1)
 		}
 	}

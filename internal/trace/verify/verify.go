@@ -69,6 +69,9 @@ type Options struct {
 	// minute, the reads are a gap.
 	MaxWaiting int
 	Patience   time.Duration
+	// MaxHeld is how many bytes of log the marks may keep from deletion, once cuts have waited for a host for Patience.
+	// Beyond that, those cuts stay a gap even if the host returns.
+	MaxHeld int64
 	// MaxTransit is how many unread messages of each stream the marks hold. 0 picks a number. They hold MaxWaiting
 	// more for a host whose log is behind the others.
 	MaxTransit int
@@ -438,14 +441,19 @@ func (r *run) showProgress() {
 	if r.Progress == nil {
 		return
 	}
-	var events, bytes int64
+	var events int64
 	for _, n := range r.nodes {
 		events += n.replayed
 	}
+	r.Progress(events, r.bytes())
+}
+
+// bytes is how much of the logs has been replayed.
+func (r *run) bytes() (total int64) {
 	for _, h := range r.hosts {
-		bytes += h.bytes
+		total += h.bytes
 	}
-	r.Progress(events, bytes)
+	return total
 }
 
 // report gives the caller the verdict so far. A follower saves its marks first, since its pins come from those.

@@ -83,6 +83,7 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 		Follow: true, Endless: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants,
 		Report: w.progress, Alert: w.alert,
 	}
+	options.MaxHeld = min(c.DiskMiB<<20/8, verify.MaxHeld) // a host gives its pin only half of its budget
 	if len(shares) > 1 {
 		options.Groups = w.share.Groups
 	}
