@@ -206,6 +206,35 @@ func TestMachinesAreSentAnUpgrade(t *testing.T) {
 	}
 }
 
+func TestAHostStartsOnACopyOfItsDiskFromBeforeAnUpgrade(t *testing.T) {
+	t.Parallel()
+	f := planFleet(t, mirror(t), "", "127.0.0.1", "127.0.0.1")
+	f.runAll("--found")
+	f.awaitRoles("running", "running")
+	paid := f.requireMirrored(0)
+	file, err := deploy.Load(f.dirs[1])
+	must(t, err)
+	loseMachine(t, file.Dir, file.Hosts[1].Machine)
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(file.DataDir(1))))
+	restart := func(meanwhile func()) {
+		for _, dir := range f.dirs {
+			instep(t, 0, "down", "--dir", dir)
+		}
+		meanwhile()
+		f.runAll()
+		f.awaitRoles("running", "running")
+	}
+	restart(func() {})
+	f.upgrade(0, inCents(t, false), "--unchecked")
+	restart(func() {
+		must(t, os.RemoveAll(file.DataDir(1)))
+		must(t, os.CopyFS(file.DataDir(1), os.DirFS(old)))
+		must(t, machine.Machine{Cluster: file}.AcceptLoss(1)) // the design cannot tell an old disk
+	})
+	f.requireMirrored(paid)
+}
+
 // withDebit is the store with DEBIT. docs/commands.md has the model's half of it.
 func withDebit(t *testing.T) string {
 	dir := design(t, "../designs/kv")

@@ -76,7 +76,9 @@ func (s *server) takeOver(ctx context.Context) error {
 			try = tryConversion // the tool has judged the change, and has then ended any upgrade that was under way
 		}
 		if err := try(s.config); err != nil {
-			return fmt.Errorf("this design cannot take over the data, which is unchanged; put the earlier design back on every machine: %w", err)
+			return fmt.Errorf("this design cannot take over the data, which is unchanged: %w\n"+
+				"    hint: if the other hosts already run this design, %s is an old copy: move it away, and its nodes start as after the loss of a disk; "+
+				"otherwise put the earlier design back on every machine", err, c.DataDir(id))
 		}
 	}
 	// On one machine, the tool has rehearsed all hosts before it installs a design, but not before it chooses one.

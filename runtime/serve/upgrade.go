@@ -47,24 +47,25 @@ func serveTool(d *node.Design, args []string) (code int, served bool) {
 }
 
 // becomeChosen returns only if this binary is the one to run the host.
-// If it cannot take over the host's data, it hands the host back to the version that wrote that.
+// If it is an upgrade's choice and cannot take over the host's data, it hands the host back to the version that wrote that.
 func becomeChosen(config host.Config) error {
 	folder := versions.Folder{Cluster: config.Cluster}
 	id := config.Host
 	become := func(hash string) error { return syscall.Exec(folder.VersionBinary(hash), os.Args, os.Environ()) }
 	own := config.Design.Schema.Hash
-	if chosen := folder.Chosen(id).Hash; chosen == "" {
-		return nil
-	} else if chosen != own {
+	chosen := folder.Chosen(id).Hash
+	if chosen != "" && chosen != own {
 		return become(chosen)
 	}
 	written, err := host.WrittenBy(os.DirFS(folder.DataDir(id)))
-	if err != nil || written == nil || written.Hash == own || !folder.Has(written.Hash) {
+	if err != nil && chosen != "" {
 		return err
+	} else if written == nil || written.Hash == own || !folder.Has(written.Hash) {
+		return nil // takeOver judges the data
 	}
 	err = tryConversion(config)
 	if errors.Is(err, wal.ErrUnsettled) {
-		// The host was killed, and only the version that took its last steps can replay them.
+		// The host was killed, or is back on a copy from before the upgrade. Only the version that took its last steps can replay them.
 		settle := exec.Command(folder.VersionBinary(written.Hash), "settle", "--dir", folder.Dir, "--id", strconv.Itoa(id))
 		settle.Stderr = os.Stderr
 		if err := settle.Run(); err != nil {
@@ -72,7 +73,7 @@ func becomeChosen(config host.Config) error {
 		}
 		err = tryConversion(config)
 	}
-	if err == nil {
+	if err == nil || chosen == "" {
 		return nil
 	}
 	config.Log.Error("this version cannot take over the data, so the host keeps its own", "reason", err)
