@@ -6,7 +6,7 @@ Found by an independent tester (a model), in [the fix for unrelated eras](bug-a-
 
 **Cause.** Each run begins an era, also one that opens no group. The last node was then two eras behind, which looks like another history.
 
-**Fix.** `trust` refuses, before it changes anything, unless the named nodes and the sure ones are a majority. So each era is begun by one.
+**Fix.** `trust` refuses, before it changes anything, unless the named nodes and the sure ones are a majority. So each era is begun by one, unless [its run is cut short](bug-an-interrupted-trust-jams-the-group.md).
 Going on in the last run's era would keep the old usage. The tool cannot tell that no leader has served in it.
 
 **Test.** A row of `TestJustABareMajorityIsMadeSure`.

@@ -78,7 +78,9 @@ func (c *trustCmd) Run(ctx context.Context, out *Output) error {
 	if err == nil {
 		err = f.Trust(ctx, c.Nodes)
 	}
-	if err != nil {
+	if errors.Is(err, cluster.ErrUnconfirmed) {
+		return errors.Join(out.Result(notice{"incomplete", err.Error()}), Incomplete)
+	} else if err != nil {
 		return out.clusterError(err)
 	}
 	return out.Result(notice{"trusted", fmt.Sprintf("Trusted %s.", diag.Count(len(c.Nodes), "node"))})

@@ -25,10 +25,12 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 	}
 	defer unlock()
 	s := f.Status(ctx)
-	if err := s.requireUnsure(nodes); err != nil {
+	if nodes, err = f.leftToTrust(s, nodes); err != nil {
+		return err
+	} else if err := s.requireUnsure(nodes); err != nil {
 		return err
 	}
-	var trusted []Node
+	trusted := map[int][]Node{} // by group
 	var groups []int
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
 		chosen, err := chooseTrusted(group, nodes, f.statusNames())
@@ -37,23 +39,25 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		}
 		if len(chosen) > 0 {
 			groups = append(groups, group[0].Group)
+			trusted[group[0].Group] = chosen
 		}
-		trusted = append(trusted, chosen...)
 	}
 	terms, err := f.beginEras(s.Nodes, groups)
 	if err != nil {
 		return err
 	}
-	for _, n := range s.Nodes {
-		if n.Up() && !n.Unsure && slices.Contains(groups, n.Group) && isForeign(terms[n.Group], n.term) {
-			trusted = append(trusted, n) // the election needs it, and it would not follow the others
+	for _, g := range groups {
+		// The election needs a sure node that would not follow the others. It goes first, since no later run could name it.
+		strangers := slices.DeleteFunc(slices.Clone(s.Nodes[g*f.Replicas:(g+1)*f.Replicas]), func(n Node) bool {
+			return !n.Up() || n.Unsure || !isForeign(terms[g], n.term)
+		})
+		for _, n := range append(strangers, trusted[g]...) {
+			if err := f.orderTrust(ctx, n.ID, terms[g]); err != nil {
+				return err
+			}
 		}
-	}
-	for _, n := range trusted {
-		if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Trust, N: terms[n.Group]}); err != nil {
+		if err := f.finishEra(g); err != nil {
 			return err
-		} else if !accepted {
-			return fmt.Errorf("node %d refused the order", n.ID)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, trustTimeout)
@@ -62,6 +66,35 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return !slices.ContainsFunc(groups, func(g int) bool { return !compare(s.Nodes[g*f.Replicas : (g+1)*f.Replicas]) }), nil
 	})
 	return err
+}
+
+func (f *Folder) orderTrust(ctx context.Context, node int, term int64) error {
+	accepted, err := f.admin.Order(ctx, admin.Order{Node: node, Op: declare.Trust, N: term})
+	if err != nil {
+		return fmt.Errorf("%w: node %d: %w\n    hint: run the command again from this folder, once the named nodes answer", ErrUnconfirmed, node, err)
+	} else if !accepted {
+		return fmt.Errorf("node %d refused the order", node)
+	}
+	return nil
+}
+
+// leftToTrust lets a run that was cut short be repeated. It gives the named nodes but for those that such a run has dealt with.
+func (f *Folder) leftToTrust(s *Status, named []int) ([]int, error) {
+	lineages, err := readByGroup[lineage](f, lineageFile)
+	if err != nil || !slices.ContainsFunc(s.Nodes, func(n Node) bool { return slices.Contains(named, n.ID) && lineages[n.Group].Unfinished }) {
+		return named, err
+	}
+	left := slices.Clone(named)
+	for group := range slices.Chunk(s.Nodes, f.Replicas) {
+		sure := slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !n.Up() || n.Unsure })
+		goesOn := slices.ContainsFunc(group, func(n Node) bool { return n.Unsure && slices.Contains(named, n.ID) })
+		for _, n := range sure {
+			if (goesOn || len(sure) > f.Replicas/2) && lineages[n.Group].has(n.term) {
+				left = slices.DeleteFunc(left, func(id int) bool { return id == n.ID })
+			}
+		}
+	}
+	return left, nil
 }
 
 func (s *Status) requireUnsure(nodes []int) error {

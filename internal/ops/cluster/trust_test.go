@@ -204,6 +204,44 @@ func TestANodeFollowsATrustThatKnewOfItsOwn(t *testing.T) {
 	expect(t, connect(t, f), "get k", "acknowledged")
 }
 
+// Each of two runs ends after its first order. The group has been trusted before, and two of its nodes stay away.
+func TestATrustThatWasCutShortCanBeRepeated(t *testing.T) {
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 5})
+	named := []int{0, 1, 2}
+	trustOnly(t, f, named)
+	succeed(t, f.Start(3), f.Start(4))
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	awaitLevel(t, f)
+	must(f.Down(t.Context()))
+	succeed(t, os.RemoveAll(f.WitnessDir()))
+	for _, id := range named {
+		succeed(t, f.Start(id))
+		eventually(t, "it was unsure", func() bool { return f.Status(t.Context()).Nodes[id].Unsure })
+	}
+	for _, id := range named[:2] {
+		terms := must(f.beginEras(f.Status(t.Context()).Nodes, []int{0}))
+		must(f.admin.Order(t.Context(), admin.Order{Node: id, Op: declare.Trust, N: terms[0]}))
+		eventually(t, "it was sure", func() bool { return !f.Status(t.Context()).Nodes[id].Unsure })
+	}
+	succeed(t, f.Trust(t.Context(), named))
+	expect(t, connect(t, f), "get k", "acknowledged")
+	succeed(t, f.Start(3), f.Start(4))
+	awaitLevel(t, f)
+}
+
+func TestAnEraThatHasElectedNobodyIsNoParent(t *testing.T) {
+	for elections, isParent := range []bool{false, true} {
+		f := &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}}
+		away := must(f.beginEras(nil, []int{0}))[0] + 3
+		succeed(t, f.finishEra(0))
+		unfinished := must(f.beginEras([]Node{{term: away}}, []int{0}))[0] + int64(elections)
+		next := must(f.beginEras([]Node{{term: unfinished}, {term: unfinished}}, []int{0}))[0]
+		if isForeign(next, away) != isParent || isForeign(next, unfinished) == isParent {
+			t.Errorf("term %d followed %d and %d", next, away, unfinished)
+		}
+	}
+}
+
 func TestEachTrustHasALaterTerm(t *testing.T) {
 	blank := func() *Folder { return &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}} }
 	f := blank()

@@ -25,7 +25,7 @@ func run(t *testing.T, design string, checks func(*project.Project) []project.Ch
 }
 
 func TestTheProtocolsKeepTheirPromises(t *testing.T) {
-	for _, design := range []string{"replace", "trust"} {
+	for _, design := range []string{"replace", "trust", "eras"} {
 		if report := run(t, design, check.Plan); report.Verdict != explore.OK {
 			t.Error(report)
 		}
@@ -36,6 +36,8 @@ func TestEachMistakeBreaksAPromise(t *testing.T) {
 	const (
 		replace = "Seats = 5 Runs = 1 Relapses = 0"
 		trust   = "Nodes = 5 Runs = 1"
+		one     = "Nodes = 3 Folders = 1 Runs = 3 Losses = 0"
+		two     = "Nodes = 3 Folders = 2 Runs = 3 Losses = 2"
 	)
 	for _, c := range []struct{ plant, design, constants, broken string }{
 		// The tool has made the first five.
@@ -45,6 +47,10 @@ func TestEachMistakeBreaksAPromise(t *testing.T) {
 		{"EveryNamedNodeIsTrusted", "trust", trust, "NamedWritesAreKept"},
 		{"SureNodesAreNotCounted", "trust", trust, "NamedWritesAreKept"},
 		{"AnyNodeMayBeLeftOut", "trust", trust, "NamedWritesAreKept"},
+		{"OnlyNamesLinkEras", "eras", one, "NoRunIsRefused"},
+		{"AnUnfinishedEraIsAParent", "eras", one, "UnfinishedRunsLeaveNoNodeBehind"},
+		{"AKnownEraFollowsAnyOther", "eras", two, "TheHigherLogIsTheLater"},
+		{"ALineageIsNeverDropped", "eras", two, "TheHigherLogIsTheLater"},
 	} {
 		t.Run(c.plant, func(t *testing.T) {
 			config := filepath.Join(t.TempDir(), "plant.cfg")
