@@ -105,3 +105,13 @@ func TestAMigrationThatCannotRunChangesNothing(t *testing.T) {
 		t.Errorf("the refusal is %s", said)
 	}
 }
+
+func TestAMigrationsRuleMayBeRecursive(t *testing.T) {
+	t.Parallel()
+	v2 := design(t, "testdata/till/v2")
+	edit(t, filepath.Join(v2, "instep.toml"), `"100 * old.euros"`, `'LET c[n \in 0..100] == IF n = 0 THEN 0 ELSE old.euros + c[n - 1] IN c[100]'`)
+	c := up(t, design(t, "testdata/till/v1"), "--unchecked")
+	c.requireTill("tea", 3, `<<3, <<[item |-> "tea", price |-> 3]>>, [tea |-> [last |-> 3]]>>`)
+	c.change(0, v2)
+	c.requireTill("", 0, `<<300, <<<<"tea", 3>>>>, [tea |-> [last |-> 3, state |-> "new"]]>>`)
+}

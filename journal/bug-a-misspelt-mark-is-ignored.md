@@ -8,6 +8,8 @@
 
 **Fix.** The parser lists each word after an `@`, with or without a space. One function says which mark it resembles: in any case, and for `@durable` and `@lazy` also with swapped letters, cut short or as `@persist...`, anywhere in a variable's comment.
 
+A tester (a model) of this fix found that it refused the prose `@ host`, `is @mutable` and `ops@lazy.org`, and still missed a no-break space and `@(durable)`. All are mended.
+
 **Not chosen.** Refusing every unknown word would refuse specifications that carry other tools' marks.
 
 **Test.** `testdata/errors/marks.txt` in `front/lower`.

@@ -19,9 +19,9 @@ const (
 )
 
 // takesDepth reports whether an operator's last argument is the depth of recursion.
-// A constant has none, since it is computed once.
+// A constant has none, since it is computed once, and a migration's rule begins the count.
 func takesDepth(f *types.Function) bool {
-	return (f.Closure || len(f.Params) > 0 || !freezable(f.Result)) && recurses(f)
+	return !f.Rule && (f.Closure || len(f.Params) > 0 || !freezable(f.Result)) && recurses(f)
 }
 
 // recurses reports whether f is a recursive operator, or can reach one.

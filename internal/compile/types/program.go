@@ -90,6 +90,8 @@ type Function struct {
 	Recursive bool
 	// Closure says that Body may use variables, and names bound around the call.
 	Closure bool
+	// Rule says that it is a migration's rule, which only the runtime calls.
+	Rule bool
 }
 
 // Binder ranges over a set, which may use the binders before it.

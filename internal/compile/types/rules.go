@@ -13,7 +13,7 @@ func (c *checker) typeRules(rules []*ir.Def) {
 		c.pos = def.Pos
 		param := &Local{Name: def.Params[0].Name, Type: BoxedType}
 		body := c.expr(def.Body, (*scope)(nil).with(def.Params[0], c.ref(param)))
-		c.Rules = append(c.Rules, &Function{Def: def, Params: []*Local{param}, Result: BoxedType, Body: c.convert(body, BoxedType)})
+		c.Rules = append(c.Rules, &Function{Def: def, Params: []*Local{param}, Result: BoxedType, Body: c.convert(body, BoxedType), Rule: true})
 	}
 	c.Notes = notes
 }

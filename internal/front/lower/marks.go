@@ -50,7 +50,7 @@ func meantBy(m syntax.Mark) string {
 		}
 		return name
 	}
-	if m.Leads {
+	if m.Leads && !m.Spaced {
 		if best := nearest(name, maps.Keys(known)); best != "" {
 			return best
 		}
@@ -59,7 +59,7 @@ func meantBy(m syntax.Mark) string {
 	letters := func(word string) []rune { return slices.Sorted(slices.Values([]rune(word))) }
 	for _, keep := range []string{"durable", "lazy"} {
 		isCutShort := len(name) >= 3 && strings.HasPrefix(keep, name)
-		if isCutShort || slices.Equal(letters(name), letters(keep)) || nearest(name, slices.Values([]string{keep})) != "" {
+		if isCutShort || slices.Equal(letters(name), letters(keep)) || name[0] == keep[0] && nearest(name, slices.Values([]string{keep})) != "" {
 			return keep
 		}
 	}

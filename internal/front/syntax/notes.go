@@ -17,7 +17,7 @@ type Mark struct {
 	Pos  diag.Pos
 	// Leads says that it is one of its declaration's Notes, or would be if it had one. Otherwise it is in a line of prose.
 	Leads bool
-	// Spaced says that a space follows the @, so that it is no note. Leads then says that it would be one without that.
+	// Spaced says that a space or the like follows the @, so that it is no note. Leads then says that it would be one without that.
 	Spaced      bool
 	InAlgorithm bool
 	On          Bearer
@@ -111,10 +111,11 @@ func (p *parser) finishNotes(skip int) (marks []Mark) {
 var (
 	typeNote = regexp.MustCompile(`(?s)@type:(.*?)(;|$)`)
 	markNote = regexp.MustCompile(`^@([A-Za-z]\w*)([\s,.:;]+|$)`)
-	anyMark  = regexp.MustCompile(`@[ \t]*([A-Za-z]\w*)`)
+	anyMark  = regexp.MustCompile(`@[\t\p{Zs}_(]*([A-Za-z]\w*)`)
+	address  = regexp.MustCompile(`^\w@\w+\.[A-Za-z]`)
 )
 
-// marks lists each mark in c, and each mention of one that is not in backquotes.
+// marks lists each mark in c, and each mention of one that is not in backquotes or in an address.
 func (c *comment) marks(inAlgorithm bool) (marks []Mark) {
 	pos := c.pos
 	hasType := false
@@ -124,7 +125,8 @@ func (c *comment) marks(inAlgorithm bool) (marks []Mark) {
 			leading = parseNotes(line).Marks
 		}
 		for _, m := range anyMark.FindAllStringSubmatchIndex(line, -1) {
-			if strings.HasSuffix(line[:m[0]], "`") {
+			isQuoted := strings.HasSuffix(line[:m[0]], "`") && strings.Count(line[:m[0]], "`")%2 == 1
+			if isQuoted || m[0] > 0 && address.MatchString(line[m[0]-1:]) {
 				continue
 			}
 			mark := Mark{Name: line[m[2]:m[3]], Pos: pos, Spaced: m[2] > m[0]+1, InAlgorithm: inAlgorithm, On: c.on, Of: c.of}
