@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"time"
 
 	"instep/internal/engine/network/netio"
 )
@@ -18,7 +17,6 @@ type door struct {
 	listener netio.Listener
 	conns    map[int64]*conn
 	watched  []*conn // all that are not idle
-	tickedAt time.Duration
 	shut     bool
 
 	standIn         *member // nil until a slot map needs it
@@ -80,7 +78,6 @@ func (r *Router) standIn() *member {
 }
 
 func (d *door) tick() {
-	d.tickedAt = d.router.net.Now()
 	d.watched = slices.DeleteFunc(d.watched, (*conn).tick)
 }
 

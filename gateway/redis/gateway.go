@@ -155,11 +155,8 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 	}
 	g.watchSilence()
 	g.door.tick()
-	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {
-		d.tick()
-		for _, y := range inOrder(g.router.relays) {
-			y.tick()
-		}
+	if r := g.router; r.net.Now() >= r.tickedAt+hostTick {
+		r.tick()
 	}
 	g.router.Clients.Shed(g.router.net.Now())
 }
@@ -269,11 +266,15 @@ func (g *Gateway) Shutdown() {
 		}
 	}
 	g.requests = nil
-	g.door.close()
-	if r := g.router; r.hostDoor != nil && r.running() == nil {
+	r := g.router
+	isLast := r.running() == nil
+	if isLast {
 		for _, y := range inOrder(r.relays) {
 			y.close(errInterrupted)
 		}
+	}
+	g.door.close()
+	if r.hostDoor != nil && isLast {
 		r.hostDoor.close()
 	} else if r.hostDoor != nil {
 		r.hostDoor.leave(g)

@@ -72,6 +72,8 @@ func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) 
 		c.refuse(errForeignKey)
 	case !c.mayRestore && declare.IsRestoreStep(q.form.syntax.Name):
 		c.refuse(errNotRestorer)
+	case q.form.groups == declare.Sum && c.relaysAtNode():
+		c.relay(c.g.node.Group, q.form, args)
 	case !c.atHost:
 		return c.routeTo(c.g.node.Group, q, size)
 	case q.form.groups == declare.Sum:
@@ -96,6 +98,12 @@ func (c *conn) reaches(group int) bool {
 	}
 	l := c.laneTo(g)
 	return !l.barred && (g.leads() || l.owed > 0)
+}
+
+// relaysAtNode reports whether such a read at a node's address goes by a relay, as at a host's. That is for node-redis 4,
+// which never has two addresses of one group. Only a command with a key makes it reload its map, or lifts its bar.
+func (c *conn) relaysAtNode() bool {
+	return !c.atHost && c.hasLanes && c.laneTo(c.g).owed == 0 && !c.reaches(c.g.node.Group)
 }
 
 // sayNothingIsHere answers at a host that is home to no group.

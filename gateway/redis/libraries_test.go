@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"instep/internal/engine/clients/port"
 )
 
 const (
@@ -187,5 +189,40 @@ func TestAMoveOfALeadClosesNoConnectionOfAnOldAsyncioClient(t *testing.T) {
 	stays.expect(t, ":1\r\n")
 	if !strings.HasPrefix(string(moves.out), movedFromB) {
 		t.Errorf("the reply is %q", moves.out)
+	}
+}
+
+// It may never send a command with a key, and no other makes it reload its map or lifts its bar.
+func TestNodeRedis4CountsWhereverTheLeadGoes(t *testing.T) {
+	r := newRig("")
+	r.send(nodeRedis4)
+	r.out = nil
+	r.send("dbsize\n")
+	requests, _ := r.Requests()
+	r.Reply(requests[0].Conn, requests[0].Seq, reply{kind: "moved", n: 2}.body())
+	r.after(0, port.Status{Role: "follower", Leader: 2, Term: 2})
+	r.expect(t, "-"+errOldMap+"\r\n")
+	counts := func(leader string) {
+		t.Helper()
+		r.send("dbsize\nscan 64 match a*\n")
+		if r.dialled[leader] == nil {
+			t.Fatalf("%s was not asked, and the client got %q", leader, r.out)
+		}
+		r.dialled[leader].expect(t, resp("dbsize")+resp("scan", "64", "match", "a*"))
+		r.dialled[leader].send(":300\r\n" + pageReply(128, "a"))
+		r.expect(t, ":300\r\n"+pageReply(128, "a"))
+	}
+	counts(otherOfB)
+	leadsAgain := port.Status{Role: port.Leader, Leader: 1, Term: 3, Serving: true}
+	r.after(0, leadsAgain)
+	counts(nodeOfB)
+
+	r.send("dbsize\n")
+	r.after(2*answerTimeout, leadsAgain)
+	r.expect(t, "-"+errTimeout+"\r\n")
+
+	r.send("incrby b 1\ndbsize\n")
+	if r.router.relays[0] != nil || len(r.take()) > 0 {
+		t.Error("a count passed a write that is being redirected")
 	}
 }

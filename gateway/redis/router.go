@@ -40,6 +40,7 @@ type Router struct {
 	hostDoor *door          // nil if the host has no address
 	relays   map[int]*relay // by node
 	lastConn int64
+	tickedAt time.Duration
 	askBook
 	rushes
 	members []*member // by node, and then by host
@@ -104,6 +105,17 @@ func (r *Router) Open(n deploy.Node) (_ port.Frontend, err error) {
 		r.hostDoor, err = r.openDoor(host.ClientAddr(r.Port), nil)
 	}
 	return g, err
+}
+
+// tick serves what the host's nodes share.
+func (r *Router) tick() {
+	r.tickedAt = r.net.Now()
+	if r.hostDoor != nil {
+		r.hostDoor.tick()
+	}
+	for _, y := range inOrder(r.relays) {
+		y.tick()
+	}
 }
 
 // running is a gateway that has not stopped, or nil.

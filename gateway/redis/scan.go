@@ -41,6 +41,10 @@ func (c *conn) scan(q *request, args [][]byte, size int) (taken bool) {
 	own.work = pageWork * (pagePasses + wanted.steps())
 	q.form = &own
 	q.values[0] = strconv.AppendUint(nil, cursor%(1<<placeBits), 10)
+	if c.relaysAtNode() {
+		c.relay(c.g.node.Group, q.form, args)
+		return true
+	}
 	if !c.atHost {
 		q.rewriteWith(func(reply *encoder) { rewritePage(reply, wanted) })
 		return c.routeTo(c.g.node.Group, q, size)
