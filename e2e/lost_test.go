@@ -111,3 +111,27 @@ func TestAnOldDiskIsRefusedByAChangeOfDesignAndAfterAReboot(t *testing.T) {
 	c.refusesToStart("older than the host's last run")
 	instep(t, 0, "up", source, "--dir", c.Dir, "--unchecked", "--revive")
 }
+
+// What another kind of node does with its Boot tells the dispenser nothing.
+func TestAnotherRolesBootDoesNotExcuseALoss(t *testing.T) {
+	t.Parallel()
+	source := design(t, "../designs/tickets")
+	module := filepath.Join(source, "tickets.tla")
+	edit(t, module, "    variables\n        \\* @type", `    archetype Cache(ref boot[_]) variables told = ""; { start: told := boot[self]; boot[self] := TRUE; }
+    variables boots = Boots({2}),
+        \* @type`)
+	edit(t, module, "    \\* A plain process", "    process (Other = 2) == instance Cache(ref boots[_]) mapping @1[_] via Boot;\n    \\* A plain process")
+	c := up(t, source, "--unchecked")
+	instep(t, 0, "down", "--dir", c.Dir)
+	old := filepath.Join(t.TempDir(), "data")
+	must(t, os.CopyFS(old, os.DirFS(c.DataDir(0))))
+	c.restart()
+	ask[int](t, c.client(0, 0), "take")
+	instep(t, 0, "down", "--dir", c.Dir)
+
+	must(t, os.RemoveAll(c.DataDir(0)))
+	c.refusesToStart("data is missing")
+	must(t, os.RemoveAll(c.DataDir(0)))
+	must(t, os.Rename(old, c.DataDir(0)))
+	c.refusesToStart("older than the host's last run")
+}

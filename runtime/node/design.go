@@ -60,8 +60,6 @@ type Settings struct {
 	Replies string
 	// Capacity is how many unread messages a reliable link holds from one node to another. 0 means 1024.
 	Capacity int
-	// Arms says that the design writes to this Boot, and so can tell an old disk from its latest.
-	Arms bool
 	// Fenced says that the design uses this port via Fence.
 	Fenced bool
 	// Resent says that each message of this link is sent again until it arrives.
@@ -92,6 +90,8 @@ type Role struct {
 	// calls Tx.Branch in place of Either, and each branch sleeps by itself. A branch runs
 	// until it blocks, and then the first one that is awake.
 	Branches [][]Vars
+	// ReadsBoot and WritesBoot say that a step of this role does so.
+	ReadsBoot, WritesBoot bool
 
 	turned atomic.Value // see branchTables
 }

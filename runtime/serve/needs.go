@@ -7,24 +7,22 @@ import (
 	"slices"
 
 	"instep/internal/engine/disk/wal"
-	"instep/runtime/node"
 	"instep/runtime/schema"
 )
 
-// needs is what the host's nodes must find on its disk. A design learns of an empty disk only by reading Boot,
+// needs is what the host's nodes must find on its disk. A node learns of an empty disk only by reading Boot,
 // and of an old one only if it also arms its witness. Any other would repeat or contradict what it has answered.
-func (s *server) needs() wal.Need {
-	design := s.config.Design.Schema
-	isDurable := false
+func (s *server) needs() (need wal.Need) {
+	design := s.config.Design
 	for _, n := range s.config.Cluster.NodesOn(s.config.Host) {
-		vars := design.Roles[design.Nodes[n.Index].Role].Vars
-		isDurable = isDurable || slices.ContainsFunc(vars, func(v schema.Var) bool { return v.Durable })
+		i := design.Schema.Nodes[n.Index].Role
+		if slices.ContainsFunc(design.Schema.Roles[i].Vars, func(v schema.Var) bool { return v.Durable }) {
+			role := &design.Roles[i]
+			need.Data = need.Data || !role.ReadsBoot
+			need.Latest = need.Latest || !role.ReadsBoot || !role.WritesBoot
+		}
 	}
-	if !isDurable {
-		return wal.Need{}
-	}
-	boot := slices.IndexFunc(design.Resources, func(r schema.Resource) bool { return r.Kind == node.KindBoot })
-	return wal.Need{Data: boot < 0, Latest: boot < 0 || !s.config.Design.Settings[boot].Arms}
+	return need
 }
 
 // openDisk opens the host's files, and says what any opening of its log must find in them.

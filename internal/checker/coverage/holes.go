@@ -157,7 +157,7 @@ func (f *finder) findUnspent(checks []Evidence) {
 				_, fault, _ := strings.Cut(spent.fault, c.config+": ")
 				f.add(diag.Pos{File: filepath.Join(f.project.Dir, c.config)}, spent.fault,
 					fmt.Sprintf("the %s has a budget, but never happened", fault),
-					"remove the budget, or let it happen: MayFail and the constraints must allow it, and a wipe or a rollback needs three nodes of one kind")
+					"remove the budget, or let it happen: MayFail and the constraints must allow it, and a wipe or a rollback needs a node with Boot, or three of one kind")
 			}
 		}
 	}

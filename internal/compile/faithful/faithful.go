@@ -29,6 +29,7 @@ func (c Compiled) Check() error {
 	errs = append(errs, c.waitsInLoops()...)
 	errs = append(errs, c.modelsKnowledge()...)
 	errs = append(errs, c.separateNonces()...)
+	errs = append(errs, c.separateWitnesses()...)
 	errs = append(errs, c.initialMessages(c.Design)...)
 	return errs.Distinct().Err()
 }

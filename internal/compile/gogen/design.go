@@ -16,11 +16,18 @@ func (g *generator) design(machines []*machine) []tree.Decl {
 	}
 	vars := tree.SliceOf(inNode("Vars"))
 	for _, m := range machines {
-		roles = append(roles, tree.Tall(nil,
+		role := []goExpr{
 			tree.Keyed("Processes", tree.Int(len(m.role.Processes))),
 			tree.Keyed("Reads", tree.Tall(vars, m.stepReads...)),
 			tree.Keyed("Branches", tree.Tall(tree.SliceOf(vars), m.branchReads...)),
-		).Noted(m.name))
+		}
+		if m.role.ReadsBoot {
+			role = append(role, tree.Keyed("ReadsBoot", tree.Bool(true)))
+		}
+		if m.role.WritesBoot {
+			role = append(role, tree.Keyed("WritesBoot", tree.Bool(true)))
+		}
+		roles = append(roles, tree.Tall(nil, role...).Noted(m.name))
 	}
 	fields := []goExpr{
 		tree.Keyed("Schema", tree.Name("description")),

@@ -129,9 +129,6 @@ func (g *generator) settings(r *types.Resource) goExpr {
 	} else if r.Settings.Spare {
 		fields = append(fields, tree.Keyed("Spare", tree.Bool(true)))
 	}
-	if r.Arms {
-		fields = append(fields, tree.Keyed("Arms", tree.Bool(true)))
-	}
 	if r.Settings.Capacity < 0 {
 		bad("capacity cannot be negative")
 	} else if r.Settings.Capacity > 0 {

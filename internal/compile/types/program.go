@@ -28,6 +28,8 @@ type Role struct {
 	Vars      []*Var // in the order of initialisation; labels are not among them
 	// Nodes has, for each node, each process's id as a literal.
 	Nodes [][]*Expr
+	// ReadsBoot and WritesBoot say that one of its steps does so.
+	ReadsBoot, WritesBoot bool
 }
 
 // Process is one process of a role.
@@ -60,8 +62,6 @@ type Resource struct {
 	Read, Write *Type
 	// Boxes are the literals k, in order, of a link that is read as net[<<id, k>>].
 	Boxes []*Expr
-	// Arms says that a step writes to this Boot.
-	Arms bool
 
 	declared bool
 	plain    *Type            // Write as it is declared, with room for the NULLs of values that are not boxed

@@ -319,6 +319,8 @@ func (c *checker) read(r *ir.Read, sc *scope) ([]*Stmt, *scope) {
 		s.Local.Type = RecordOf(portFields, s.Resource.Read, IntType, IntType)
 	case s.View.ReadsBatches():
 		s.Local.Type = SeqOf(RecordOf(portFields, s.Resource.Read, IntType, IntType))
+	case s.View == layout.Boot:
+		c.role.ReadsBoot = true
 	}
 	if s.View == layout.Fence {
 		return c.readFence(r, s, sc)
@@ -381,7 +383,7 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 		want = IntType
 	case layout.Boot:
 		want = BoolType
-		r.Arms = true
+		c.role.WritesBoot = true
 	}
 	if s.View.Access().Write == layout.NoWrite {
 		c.errorf(w.Pos, "%s is mapped via %s, which can only be read", w.View.Param, s.View)

@@ -82,7 +82,8 @@ func TestFaults(t *testing.T) {
 		{"the unsplit model loses nothing", "MaxCrashes = 1", fault.Unsplit, goals{intact}, goals{forgot}},
 		{"a design that writes to Boot is checked with its disk", "MaxCrashes = 1", fault.Declared, goals{forgot}, goals{forgotTold}},
 		{"a reboot loses the witness", "MaxReboots = 1", fault.Split, goals{forgot, `woke[1] = "unknown"`}, goals{intact, forgotTold}},
-		{"one of two is no minority", "MaxWipes = 1 MaxRollbacks = 1", fault.Unsplit, nil, goals{"FaultsSoFar > 0"}},
+		{"one of two is damaged, and never both", "MaxWipes = 1 MaxRollbacks = 1", fault.Unsplit, goals{`woke[1] = "blank"`, `woke[2] = "unknown"`},
+			goals{`\A n \in {1, 2} : boots[n].state # "founded" /\ ~boots[n].armed`}},
 		{"the total", "MaxKills = 2 MaxReboots = 2 MaxFaults = 3", fault.Unsplit, goals{"FaultsSoFar = 3"}, goals{"FaultsSoFar = 4"}},
 		{"a full lane loses its oldest", "LinkCapacity = 1", fault.Unsplit, goals{"heard[2] = 1"},
 			goals{"count[1] = 2 /\\ heard[2] = 0 /\\ heard'[2] = 1"}},
@@ -165,4 +166,26 @@ Spec == x = TRUE /\ [][DiskWrite]_x
 	if bounds, err := fault.BoundsOf(open(t, module, "").Design); err != nil || bounds.Faults != 0 {
 		t.Errorf("the bounds are %v, with error %v", bounds, err)
 	}
+}
+
+// A node that has Boot starts on any disk, however few its declaration has. The host of any other refuses.
+func TestAllNodesWithBootCountTogether(t *testing.T) {
+	module := filepath.Join(t.TempDir(), "M.tla")
+	const text = `---- MODULE M ----
+EXTENDS Integers, FiniteSets, Instep
+(* --mpcal M {
+    archetype Desk(ref boot[_]) variables told = ""; { start: told := boot[self]; }
+    archetype Plain() { rest: skip; }
+    variables boots = Boots(1..5);
+    process (First = 1) == instance Desk(ref boots[_]) mapping @1[_] via Boot;
+    process (Other \in 2..5) == instance Desk(ref boots[_]) mapping @1[_] via Boot;
+    process (Sole = 6) == instance Plain();
+} *)
+Blank == {n \in 1..5 : boots[n].state = "blank"}
+====`
+	if err := os.WriteFile(module, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, open(t, module, "CONSTANT MaxWipes = 3"), fault.Unsplit,
+		[]string{"Blank = {1}", "Blank = {1, 2}", "Blank = {2, 3}"}, []string{"Cardinality(Blank) > 2", "pc'[6] # pc[6] /\\ pc[6] = \"Done\""})
 }

@@ -151,6 +151,30 @@ func (m *model) forgiveDamage() stmts {
 	return body
 }
 
+// damage counts n as damaged, if that leaves enough of its peers whole. A node with Boot really
+// starts on a lost disk, so all such nodes are peers, and one can be damaged however few they are.
+// The host of any other refuses that disk. Its peers are those of its role.
+func (m *model) damage(n *node) stmts {
+	hasBoot := func(o *node) bool { return len(m.boots(o)) > 0 }
+	isPeer := func(o *node) bool { return o.role == n.role }
+	least := 0
+	if hasBoot(n) {
+		isPeer = hasBoot
+		least = 1
+	}
+	var peers []*ir.Expr
+	for _, o := range m.nodes {
+		if isPeer(o) {
+			peers = append(peers, o.key())
+		}
+	}
+	hurt := op(ir.OpCardinality, op(ir.OpIntersect, whole(m.damaged), op(ir.OpSet, peers...)))
+	return stmts{
+		set(m.damaged, op(ir.OpUnion, whole(m.damaged), op(ir.OpSet, n.key()))),
+		await(op(ir.OpLe, hurt, num(max(least, (len(peers)-1)/2)))),
+	}
+}
+
 // restart is a fault of kind k at n.
 func (m *model) restart(k *kind, n *node) stmts {
 	var body stmts
@@ -161,16 +185,7 @@ func (m *model) restart(k *kind, n *node) stmts {
 	}
 	kept := m.slots(n, survives)
 	if k == wipe || k == rollback {
-		var peers []*ir.Expr
-		for _, o := range m.nodes {
-			if o.role == n.role {
-				peers = append(peers, o.key())
-			}
-		}
-		hurt := op(ir.OpCardinality, op(ir.OpIntersect, whole(m.damaged), op(ir.OpSet, peers...)))
-		body = append(body,
-			set(m.damaged, op(ir.OpUnion, whole(m.damaged), op(ir.OpSet, n.key()))),
-			await(op(ir.OpLe, hurt, num((len(peers)-1)/2))))
+		body = append(body, m.damage(n)...)
 	}
 	body = append(body, m.note(Restart, -1, n, nil)...)
 
