@@ -12,6 +12,9 @@ It could not be mended: a pipeline may have its answer from one host and have ye
 
 **Test.** `TestAMoveOfALeadClosesNoConnectionOfAnOldAsyncioClient` failed with the lull.
 
+**Rerun.** With 5.2.1 and 6.4.0, no key was missing in four restarts. 7.1.0 still lost one or two in some, as it does on release 277547b0. The three that were looked at were in slot 0.
+That version takes slot 0 for no slot, and sends each such command of a pipeline to a random node. It lost 6 of 100 such keys with no fault at all, and 6.4.0 and 7.4.0 lost none. A server cannot order commands that come on different connections.
+
 **Cost.** Before 7.2, that client again doubles writes when a leader moves.
 
 **Left.** Every version resends in this way when a connection really breaks, as in a crash. That is a case of [resends in a failover](bug-failover-doubles-increments.md), and needs `ONCE`.

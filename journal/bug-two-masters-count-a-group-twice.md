@@ -8,8 +8,8 @@ With the same steps, 7.4.0 had one master and got `CLUSTERDOWN`.
 **Cause.** After a `MOVED` between nodes, redis-py 4 has both as masters until it reloads its map. One refuses `DBSIZE` and `SCAN`, which makes it reload, unless the lead passes from the first to the second between the two requests.
 Each answer is right when it is given. By their source, ioredis has two masters for the round trip of its reload, and a later redis-py if the lead has visited three nodes.
 
-**Why no fix fits the ports of a cluster.** Each of the two requests is a `DBSIZE` to a node that leads, on a connection that may be new and has given no name. `redis-cli DBSIZE` is the same bytes, and must be answered.
-So the edited map must hold some other address that refuses. Every address in the cluster file answers for some group at some time, so that is a port which no firewall has been told of.
+**Why no fix fits.** Each of the two requests is a `DBSIZE` to a node that leads, on a connection that may be new and has given no name. `redis-cli DBSIZE` is the same bytes, and must be answered.
+So the edited map must hold some other address that refuses. Every node's and host's address answers for some group at some time, so each nameless client would have to be sent to one that is in no map.
 
 | Way | Result |
 | --- | --- |
@@ -17,7 +17,11 @@ So the edited map must hold some other address that refuses. Every address in th
 | The same, only for machines that have asked for a map as redis-py 4 does | Not built. Hosts would have to tell each other and remember it across restarts, and behind a firewall that client would hang at each failover. |
 | Give redis-py 4 one more master, which refuses once any lead has moved | Not built. Behind a firewall none of its sums would work. |
 | A new leader refuses these commands for a while | Not built. It only narrows the window, and fails `redis-cli` after each election. |
+| Give each host a stand-in with a planned port in the cluster file, and redirect between nodes by way of the leader's | Built, and removed. See below. |
+| Refuse the first count on a connection that has seen its node lose the lead | Not built. The count can come on a new connection: from a pool, after a restart, or after a bar has closed the old one. It would also refuse right maps. |
 
-A stand-in with a fixed port in the cluster file would make the first way fit. That changes the ports of every host, and was not tried.
+**The planned port.** It mended the case: with the same steps, 4.6.0 got `CLUSTERDOWN` in place of 600, and `redis-cli -c` followed both hops and could then count. But a client that follows a redirect only to a member of the cluster could follow none.
+The audit's client is one: `TestRollingUpgrade` read nothing from a group for a minute. By their source, so are older releases of Lettuce, which give no name either, and by default never reload their map. Lettuce was not run.
+That trades a rare wrong sum for an outage at each change of leader. Listing the port in `CLUSTER NODES` might satisfy Lettuce, but could not be tested. Neither way helps ioredis, or a cluster whose ports are already planned.
 
 **Test.** `TestAMapWithTwoNodesOfAGroupCountsItOnce`, which is expected to fail.
