@@ -15,7 +15,8 @@ import (
 func (f *finder) findLostDisks(placed *layout.Layout, checks []Evidence) {
 	for _, role := range placed.Roles {
 		reads, writes := bootAccesses(placed, role)
-		if !reads || !fault.HasDisk(placed, role) {
+		// A node of plain processes has no faults in the model. Its read of Boot is the tool's own.
+		if !reads || !fault.HasDisk(placed, role) || role.Processes[0].Placed {
 			continue
 		}
 		require := func(kind, disk string) {
