@@ -15,11 +15,11 @@ const absences = `---- MODULE cell ----
 EXTENDS Integers, Sequences, Instep
 CONSTANT NULL
 (* --mpcal cell {
-    archetype Cell(ref port[_]) variables v = NULL, u; {
+    archetype Cell(ref port[_]) variables v = NULL, u, w = NULL; {
     serve: while (TRUE) {
             with (r = port[self], mixed = IF r.body % 2 = 1 THEN v ELSE u) {
                 port[self] := [conn |-> r.conn, seq |-> r.seq, body |-> REPLY];
-                if (r.body > 4) { v := 7; u := 8; };
+                if (r.body > 4) { v := 7; u := 8; w := "w"; };
             };
         };
     }
@@ -43,14 +43,26 @@ answer = [{ send = "bulk n" }]
 syntax = "FIRST i:int"
 request = "i"
 answer = [{ send = "maybe all" }]
+[[resource.clients.command]]
+syntax = "WORD i:int"
+request = "i"
+answer = [{ send = "bulk word" }]
+[[resource.clients.command]]
+syntax = "LINE i:int"
+request = "i"
+answer = [{ send = "status word" }]
+[[resource.clients.command]]
+syntax = "FAIL i:int"
+request = "i"
+answer = [{ send = "error word" }]
 `
 
 func TestANullInAReplyIsAnswered(t *testing.T) {
 	t.Parallel()
 	for name, reply := range map[string]string{
-		"typed":       `[n |-> v, all |-> <<v>>, word |-> "w"]`,
-		"boxed parts": `[n |-> mixed, all |-> <<mixed>>, word |-> IF r.body = 3 THEN mixed ELSE "w"]`,
-		"boxed whole": `(IF r.body = 9 THEN {} ELSE IF r.body = 8 THEN <<>> ELSE [n |-> mixed, all |-> <<mixed>>, word |-> "w"])`,
+		"typed":       `[n |-> v, all |-> <<v>>, word |-> w]`,
+		"boxed parts": `[n |-> mixed, all |-> <<mixed>>, word |-> IF r.body = 3 THEN mixed ELSE w]`,
+		"boxed whole": `(IF r.body = 9 THEN {} ELSE IF r.body = 8 THEN <<>> ELSE [n |-> mixed, all |-> <<mixed>>, word |-> w])`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -72,7 +84,15 @@ func TestANullInAReplyIsAnswered(t *testing.T) {
 					expect("<nil> redis: nil", command, i+1)
 				}
 			}
+			for i := range 4 {
+				expect("<nil> redis: nil", "word", i+1)
+				expect("<nil> redis: nil", "line", i+1)
+				expect("<nil> ERR outcome unknown: no answer is declared for the design's reply", "fail", i+1)
+			}
 			expect("<nil> redis: nil", "value", 5)
+			expect("w <nil>", "word", 1)
+			expect("w <nil>", "line", 1)
+			expect("<nil> ERR w", "fail", 1)
 			for _, command := range commands {
 				expect("7 <nil>", command, 1)
 			}

@@ -153,6 +153,7 @@ func (c *Codec) render(e *encoder, f *form, body []byte, replicas int) redirect 
 func (c *Codec) renderPart(e *encoder, a *answer, part string) {
 	in := wire.NewReader(part)
 	t, isPresent := a.Part.ReadPresent(&in)
+	isPresent = isPresent && !c.isModelValue(in, t)
 	switch {
 	case !isPresent && a.send == sendError:
 		e.error(errReply)
@@ -181,6 +182,11 @@ func (c *Codec) renderPart(e *encoder, a *answer, part string) {
 	default:
 		c.value(e, &in, t)
 	}
+}
+
+// isModelValue reports whether a Symbol follows that is no string: a Str holds NULL as one of its symbols. t may be nil.
+func (c *Codec) isModelValue(ahead wire.Reader, t *schema.Type) bool {
+	return t != nil && t.Kind == schema.Symbol && c.schema.Symbols[ahead.Uint()].Model
 }
 
 // withCode begins an error with ERR, unless its first word is in capitals and so is a code.
