@@ -101,6 +101,10 @@ func (c *courier) deliver(s *script, letter string) {
 	b := c.box
 	s.with("finished", whole(c.finished)).with("processes", number(len(c.role))).with("capacity", number(b.capacity()))
 	s.when("finished < processes", func(s *script) {
+		if b.route == byAddress && c.mayHaveStaleCopies(b) {
+			s.with("box", whole(b.v)).with("own", c.byCourier(c.role[0], func(in instance) value.Value { return b.readersOn(in.node) }))
+			s.when("~("+b.kind.hasRoom+")", func(s *script) { c.dropStaleCopies(s, b) })
+		}
 		target := b.box(letter + ".key")
 		s.with("box", s.expr(target)).with("more", s.expr(letter+".box"))
 		switch {
@@ -114,6 +118,16 @@ func (c *courier) deliver(s *script, letter string) {
 	})
 }
 
+// byCourier is an expression, for the courier's step, that has the given value for its node's instance of p.
+func (c *courier) byCourier(p *ir.Process, valueOf func(instance) value.Value) *ir.Expr {
+	var couriers, values []value.Value
+	for _, in := range c.instancesOf(p) {
+		couriers = append(couriers, c.courierOf(in.node))
+		values = append(values, valueOf(in))
+	}
+	return table(named(c.process.Self), couriers, values)
+}
+
 // clear makes room in a full box by dropping the messages of processes that are done, or waits.
 // The others of their node may need the letters that are behind this one.
 func (c *courier) clear(s *script, letter, target string) {
@@ -121,12 +135,7 @@ func (c *courier) clear(s *script, letter, target string) {
 	s.await("finished > 0") // which also wakes the courier when a process ends
 	var unwanted []string
 	for i, p := range c.role {
-		var couriers, ids []value.Value
-		for _, in := range c.instancesOf(p) {
-			couriers = append(couriers, c.courierOf(in.node))
-			ids = append(ids, in.id)
-		}
-		id := table(named(c.process.Self), couriers, ids)
+		id := c.byCourier(p, func(in instance) value.Value { return in.id })
 		done, keys := fmt.Sprint("done", i), fmt.Sprint("keys", i)
 		read := b.keys(func(s slot) bool { return slices.Contains(s.readers, p) })
 		s.with(done, ir.DoneTest(c.Design.PC, p, id)).with(keys, literal(value.Set(read...)))

@@ -84,13 +84,17 @@ func (n *network) scriptOn(b *mailbox, p *ir.Process) *script {
 func (n *network) adaptSteps(p *ir.Process) {
 	for _, step := range p.Steps {
 		for _, b := range n.boxes {
-			if b.isAddedTo(step.Body) {
+			s := n.scriptOn(b, p).with("capacity", number(b.capacity()))
+			adds := b.isAddedTo(step.Body)
+			if adds {
 				step.Body = n.dispatching(step.Body, b, p)
-				s := n.scriptOn(b, p).with("capacity", number(b.capacity()))
 				s.await(`\A c \in couriers : Len(outbox[c]) < capacity`)
-				n.dropStaleCopies(s, b)
-				step.Body = append(s.body, step.Body...)
 			}
+			// Other nodes' messages are in sight of a reader only where all have one box.
+			if adds || b.route == byAddress && b.touches[step] {
+				n.dropStaleCopies(s, b)
+			}
+			step.Body = append(s.body, step.Body...)
 		}
 		if n.finished != nil {
 			step.Body = ir.Rewrite(step.Body, n.countingDone)
@@ -103,13 +107,19 @@ func (n *network) adaptSteps(p *ir.Process) {
 	}
 }
 
-// dropStaleCopies drops what an earlier version of the design has sent and kept, if b only grew there. It would be sent again.
+// mayHaveStaleCopies reports whether b may hold the data of a version in which it only grew, while it does not in this one.
+func (n *network) mayHaveStaleCopies(b *mailbox) bool {
+	return n.Durable && b.kind == set && !b.grows()
+}
+
+// dropStaleCopies drops what an earlier version of the design has sent and kept, if b only grew there.
+// It would be taken, or sent again.
 func (n *network) dropStaleCopies(s *script, b *mailbox) {
 	switch {
-	case !n.Durable || b.kind != set || b.grows():
+	case !n.mayHaveStaleCopies(b):
 	case b.route == byAddress:
-		s.with("kept", b.part(s, "mail", `to \in own`))
-		s.when("kept # mail", func(s *script) { n.keepOwn(s, b) })
+		s.with("stale", b.part(s, "mail", `to \notin own`))
+		s.when("stale # {}", func(s *script) { n.keepOwn(s, b) })
 	case b.route == byKey:
 		n.eachForeignSlot(s, b, func(s *script) {
 			s.when(b.box("key")+" # {}", func(s *script) { s.assign(b.box("key"), b.kind.empty) })
