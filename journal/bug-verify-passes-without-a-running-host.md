@@ -8,7 +8,7 @@ That run was not kept. It fits this bug, and also [another](bug-a-power-cut-is-c
 **Cause.** `verify` waited until each checker's clock had reached its hosts'. A checker goes on without a host from which nothing comes, so its clock says nothing of that host.
 The same holds just after a restart, until the keeper has dialled again, and after a clean stop there is not even a lost tail.
 
-**Fix.** A report lists the hosts that its checker went on without. It has not caught up while one of them answers `verify`. A host that stops answering meanwhile is a lost tail, as before.
+**Fix.** A report lists the hosts that its checker went on without. It has not caught up while one of them answers `verify`. [A later fix](bug-verify-passes-a-host-that-answered-and-stopped.md) covers a host that stops meanwhile.
 
 **Cost.** During such a partition `verify` waits 20 s and exits with 3. The same run passed once the partition had ended.
 

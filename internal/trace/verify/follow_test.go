@@ -65,6 +65,9 @@ func TestAFollowerGoesOnWithoutAHostThatDoesNotAnswer(t *testing.T) {
 			if len(sofar.Gaps) != 1 || sofar.Gaps[0].Clock != half || sofar.Unrecorded == 0 || !slices.Equal(sofar.Unavailable, []int{1}) {
 				t.Errorf("while the host does not answer: %v", sofar)
 			}
+			if after, ok := sofar.UnreadAfter[1]; !ok || after != half {
+				t.Errorf("the host was read up to %d, not as in %v", half, sofar.UnreadAfter)
+			}
 			if end := must(record.List(os.DirFS(r.DataDir(0)))).Checkpoints; sofar.Pins[0].Position < end[len(end)-1].Position {
 				t.Errorf("the other hosts are pinned at %v", sofar.Pins)
 			}
@@ -430,4 +433,17 @@ func TestAFollowerGoesOnPastAFailureFromTheLastCheckpoints(t *testing.T) {
 	if skipped.Result != verify.Gaps || !strings.Contains(skipped.String(), "were skipped") || !slices.Equal(again.Gaps, skipped.Gaps) {
 		t.Errorf("got %v\nand then %v", skipped, again)
 	}
+}
+
+// A log's first header has no clock.
+func TestAFollowerReportsNoClockFromBeforeTheRun(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "restarts")
+	first := r.clockAt(0, 0.1)
+	r.followUntil(r.recording(), verify.Options{Invariants: []string{"TRUE"}}, func(sofar *verify.Result) bool {
+		if 0 < sofar.Clock && sofar.Clock < first/2 {
+			t.Errorf("it has judged up to %d, and the run began at about %d", sofar.Clock, first)
+		}
+		return true
+	})
 }

@@ -57,8 +57,9 @@ type Result struct {
 	// Unavailable lists the hosts from which a follower gets nothing, and Awaited those for which it holds the
 	// others back.
 	Unavailable, Awaited []int `json:"-"`
-	// Unread lists the hosts that Clock does not cover, if they still run. Those that had stopped are among them.
-	Unread []int `json:"-"`
+	// UnreadAfter has the hosts without which the check went on to Clock, and the clock up to which it has read each.
+	// Those that had stopped are among them.
+	UnreadAfter map[int]uint64 `json:"-"`
 	// Pins has, by host, the place from which a follower would start again. It is not beyond where that reads.
 	Pins map[int]mirror.Pin `json:"-"`
 }

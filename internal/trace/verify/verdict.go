@@ -40,6 +40,7 @@ func (r *run) verdict() *Result {
 	result := &Result{
 		Result: Pass, Gaps: []Gap{}, LostTails: []LostTail{}, Invariants: r.Invariants,
 		Clock: r.clock, Latest: r.latest, Seconds: time.Since(r.began).Seconds(), Pins: map[int]mirror.Pin{},
+		UnreadAfter: map[int]uint64{},
 	}
 	for _, h := range r.hosts {
 		r.addHost(result, h)
@@ -111,7 +112,7 @@ func (r *run) addHost(result *Result, h *host) {
 		result.Awaited = append(result.Awaited, h.id)
 	}
 	if h.supply == stalled {
-		result.Unread = append(result.Unread, h.id)
+		result.UnreadAfter[h.id] = h.horizon
 	}
 	if h.loss != nil {
 		result.Unavailable = append(result.Unavailable, h.id)

@@ -69,15 +69,18 @@ func (g goals) isReached(r *verdict.Report, began time.Time) bool {
 	return r.Result == verdict.Fail || !r.Until.Before(goal)
 }
 
-// holdBack takes a report back to before its goal if its checker has gone on without a host that runs. The host may
-// have recorded anything meanwhile. runs reports whether one still does.
-func (g goals) holdBack(r *verdict.Report, runs func(host int) bool) {
+// holdBack takes a report back to before its goal if its checker has not read a host up to the clock with which
+// that answered. The host may have recorded anything until then, whatever has become of it since.
+func (g goals) holdBack(r *verdict.Report, clocks []uint64) {
 	if r == nil || r.Until.Before(g[r.Share]) {
 		return
 	}
-	if at := slices.IndexFunc(r.Unread, runs); at >= 0 {
-		r.Until = g[r.Share].Add(-time.Microsecond)
-		r.Problem = fmt.Sprintf("host %d runs, but its checker gets nothing from it", r.Unread[at])
+	for host, clock := range clocks {
+		if after, isUnread := r.UnreadAfter[host]; isUnread && after < clock {
+			r.Until = g[r.Share].Add(-time.Microsecond)
+			r.Problem = fmt.Sprintf("host %d has answered, but its checker gets nothing from it", host)
+			return
+		}
 	}
 }
 
@@ -92,12 +95,6 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	shares := verdict.Shares(c)
 	clocks := askClocks(ctx, client, c)
 	goals := goalsOf(shares, clocks)
-	runs := func(host int) bool {
-		if clocks[host] > 0 {
-			clocks[host], _ = client.Clock(ctx, host) // one that has gone down since has a lost tail
-		}
-		return clocks[host] > 0
-	}
 	isBehind := func(r *verdict.Report) bool { return r == nil || !goals.isReached(r, began) }
 	var reports []*verdict.Report
 	var reached time.Time // by the share that is furthest behind
@@ -105,7 +102,7 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	for moved := began; time.Since(moved) < patienceWith(behind); {
 		reports = client.Verdicts(ctx, true)
 		for _, r := range reports {
-			goals.holdBack(r, runs)
+			goals.holdBack(r, clocks)
 		}
 		behind = slices.DeleteFunc(slices.Clone(reports), func(r *verdict.Report) bool { return !isBehind(r) })
 		if len(behind) == 0 || !slices.ContainsFunc(reports, isFresh) && time.Since(began) > verdict.Stale {

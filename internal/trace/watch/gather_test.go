@@ -1,9 +1,14 @@
 package watch
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 	"instep/internal/trace/verify"
@@ -51,13 +56,49 @@ func TestACheckerHasCaughtUpOnlyAtItsHostsClock(t *testing.T) {
 func TestACheckerHasNotCaughtUpWithoutAHostThatRuns(t *testing.T) {
 	now := time.Now()
 	g := goals{0: now}
-	for _, isRunning := range []bool{false, true} {
-		r := &verdict.Report{Findings: (&worker{}).describe(&verify.Result{Result: verify.Pass, Unread: []int{1}}).Findings}
+	const readUpTo = 100
+	for answer, isCovered := range map[uint64]bool{0: true, readUpTo: true, readUpTo + 1: false} {
+		result := &verify.Result{Result: verify.Pass, UnreadAfter: map[int]uint64{1: readUpTo}}
+		r := &verdict.Report{Findings: (&worker{}).describe(result).Findings}
 		r.Until = now.Add(time.Second)
-		g.holdBack(r, func(host int) bool { return host != 1 || isRunning })
-		if g.isReached(r, now) == isRunning {
-			t.Errorf("the host runs: %t, and the report is %+v", isRunning, r)
+		g.holdBack(r, []uint64{readUpTo + 1, answer})
+		if g.isReached(r, now) != isCovered {
+			t.Errorf("the host has answered %d, and the report is %+v", answer, r)
 		}
+	}
+}
+
+// The one host of the cluster gives its clock once, and then stops. Its checker had last seen it before that.
+func TestVerifyWaitsForAHostThatAnsweredAndThenStopped(t *testing.T) {
+	c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 1, Layout: deploy.NodeLayout, Port: 7000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Dir = t.TempDir()
+	const clock = 100
+	var hasAnswered atomic.Bool
+	host := httptest.NewServer(admin.Guard(c, 1<<10, nil, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if hasAnswered.Swap(true) {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = fmt.Fprint(w, clock)
+	})))
+	defer host.Close()
+	c.Hosts[0].Admin = host.Listener.Addr().String()
+	report := func(readUpTo uint64) {
+		result := &verify.Result{Result: verify.Pass, Events: 1, Clock: 2 * clock, UnreadAfter: map[int]uint64{0: readUpTo}}
+		if err := verdict.Store(c, &verdict.Report{Sent: time.Now(), Findings: (&worker{}).describe(result).Findings}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	report(clock - 1)
+	hasWaited := false
+	got, err := Await(t.Context(), c, func(verdict.Summary) {
+		hasWaited = true
+		report(clock + 1) // its stop has been checked
+	})
+	if err != nil || !hasWaited || got.Result != verify.Pass {
+		t.Errorf("it has waited: %t, and gives %v, %v", hasWaited, got, err)
 	}
 }
 

@@ -33,5 +33,6 @@ func parse(share int, text []byte) *Report {
 
 func (r Report) clone() *Report {
 	r.Pins = maps.Clone(r.Pins)
+	r.UnreadAfter = maps.Clone(r.UnreadAfter)
 	return &r
 }

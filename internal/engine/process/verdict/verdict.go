@@ -61,8 +61,8 @@ type Findings struct {
 	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
 	FirstBad string `json:"first_bad,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
-	// Unread lists the hosts without which the check went on to Until, since nothing came from them.
-	Unread []int `json:"unread,omitempty"`
+	// UnreadAfter has the hosts without which the check went on to Until, and the clock up to which it has read each.
+	UnreadAfter map[int]uint64 `json:"unread_after,omitempty"`
 	// Pins has, by host, the place from which the check would start again.
 	Pins map[int]Pin `json:"pins,omitempty"`
 	// Detail is the result as `instep verify --json` gives it.
