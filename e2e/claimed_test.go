@@ -41,10 +41,19 @@ func TestSimulateNamesThePropertiesThatItCannotJudge(t *testing.T) {
 Partly == [](n >= 0) /\ <>(n > 0)
 Wholly == ~\E k \in 1..2 : <>(n = -k)
 Guarded == n = 0 => [](n >= 0)
+Moving == \A k \in {n} : [](n <= k)
+Within(S) == \A k \in S : [](k = 0)
+Passed == Within({n})
+Steady == Within({0})
+Live == [](ENABLED Next)
+Fresh == [](Init => n = 0)
 AlwaysSmall ==`)
-	must(t, os.WriteFile(filepath.Join(dir, "onlooker.cfg"), []byte("SPECIFICATION Spec PROPERTY Grows Partly Wholly Guarded\n"), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "onlooker.cfg"), []byte("SPECIFICATION Spec PROPERTY Grows Partly Wholly Guarded Moving Passed Steady Live Fresh\n"), 0o600))
 	out, _ := instep(t, 0, "simulate", dir, "--seeds", "2")
-	for _, want := range []string{"invariants: Partly, Wholly, at", "temporal properties left to the model: Grows, Partly, Guarded"} {
+	for _, want := range []string{
+		"invariants: Partly, Steady, Wholly, at", "invariants left to the model: Fresh, Live",
+		"temporal properties left to the model: Grows, Partly, Guarded, Moving, Passed\n",
+	} {
 		if !strings.Contains(string(out), want) {
 			t.Errorf("the report lacks %q:\n%s", want, out)
 		}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"slices"
 
 	"instep/internal/front/ir"
 	"instep/internal/model/eval"
@@ -38,10 +39,16 @@ func IsInvariant(p *eval.Program, e *ir.Expr) bool {
 // reduction takes the invariant out of a temporal formula.
 type reduction struct {
 	*eval.Program
-	isPartial bool // something has been left out
+	isPartial bool        // something has been left out
+	varying   []*ir.Bound // the parameters, of the calls that it is in, whose arguments depend on the state
 }
 
 func (r *reduction) level(e *ir.Expr) eval.Level { return r.Level(eval.Term{Expr: e}) }
+
+// varies reports whether e depends on the state.
+func (r *reduction) varies(e *ir.Expr) bool {
+	return r.level(e) > eval.Constant || ir.Reaches(e, func(e *ir.Expr) bool { return slices.Contains(r.varying, e.Bound) })
+}
 
 // invariant gives what follows for every state from e or, unless holds, from its negation.
 func (r *reduction) invariant(e *ir.Expr, holds bool) *ir.Expr {
@@ -49,6 +56,8 @@ func (r *reduction) invariant(e *ir.Expr, holds bool) *ir.Expr {
 	part := new(*e)
 	switch {
 	case r.level(e) != eval.Temporal:
+	case slices.ContainsFunc(e.Binders, func(b ir.Binder) bool { return b.Set != nil && r.varies(b.Set) }):
+		// Such a quantifier ranges over its set in the first state alone.
 	case e.Op == ir.OpNot:
 		return r.invariant(e.Args[0], !holds)
 	case e.Op == ir.OpAlways && holds, e.Op == ir.OpEventually && !holds:
@@ -59,6 +68,12 @@ func (r *reduction) invariant(e *ir.Expr, holds bool) *ir.Expr {
 		}
 		return made(ir.OpNot, e.Args[0])
 	case e.Op == ir.OpCall && e.Def.Body != nil && !e.Def.Recursive:
+		defer func(outer []*ir.Bound) { r.varying = outer }(r.varying)
+		for i, arg := range e.Args {
+			if r.varies(arg) {
+				r.varying = append(r.varying, e.Def.Params[i])
+			}
+		}
 		part.Def = new(*e.Def)
 		if part.Def.Body = r.invariant(e.Def.Body, holds); part.Def.Body != nil {
 			return part

@@ -114,6 +114,9 @@ func (m *model) addInvariants(texts []string) error {
 		if ir.ReachesOp(e, ir.OpTLCGet, ir.OpTLCSet) {
 			return diag.Errorf(e.Pos, "the invariant %s uses TLCGet or TLCSet, which mean nothing in a recording", text)
 		}
+		if ir.ReachesOp(e, ir.OpInit, ir.OpNext, ir.OpStep) {
+			return diag.Errorf(e.Pos, "the invariant %s uses the algorithm's Init or steps, which need the whole state of the model", text)
+		}
 		inv := invariant{text: text, expr: e, pc: m.pcUseOf(e)}
 		inv.sparesMixtures = ir.Reaches(e, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Name == "InMixedModel" })
 		for _, v := range ir.Mentions(e) {
