@@ -27,7 +27,7 @@ const (
 	// A worker that has ended is started again after a pause that doubles between these, for as long as each run is short.
 	firstPause = 500 * time.Millisecond
 	lastPause  = 30 * time.Second
-	// One that was evicted is started again when twice its memory is spare, or else after this long.
+	// One that was evicted is started again when the memory that it had is spare, or else after this long.
 	evictedPause = 2 * time.Minute
 	// hostPause is the time between two looks at a host that is starting.
 	hostPause = 50 * time.Millisecond
@@ -297,7 +297,7 @@ func (d *duty) ended(err error) {
 	d.startAt = time.Now().Add(d.pause)
 	if size := d.evicted.Load(); size > 0 {
 		d.startAt = time.Now().Add(evictedPause)
-		d.report.Problem = fmt.Sprintf("checking has given up its %d MiB of memory to the hosts, and waits for room", size>>20)
+		d.report.Problem = waitsForRoom(size)
 	} else if err != nil {
 		d.report.Problem = "checking stopped, and will start again: " + err.Error()
 	} else {
@@ -306,14 +306,27 @@ func (d *duty) ended(err error) {
 	d.log.Warn("not checking", "share", d.share.ID, "reason", d.report.Problem)
 }
 
+const noMemory = "the hosts leave no memory for checking"
+
+func waitsForRoom(size int64) string {
+	return fmt.Sprintf("checking has given up its %d MiB of memory to the hosts, and waits for room", size>>20)
+}
+
+// mayStart reports whether a worker is due and has room. It keeps the report true to the memory that is spare now.
 func (d *duty) mayStart() bool {
 	spare := d.spareMemory()
 	size := d.evicted.Load()
-	if spare < leastMemory {
-		d.report.Problem = "the hosts leave no memory for checking"
+	isDue := time.Now().After(d.startAt) || size > 0 && spare > size
+	switch {
+	case spare < leastMemory:
+		d.report.Problem = noMemory
 		return false
+	case size > 0 && !isDue:
+		d.report.Problem = waitsForRoom(size)
+	case size > 0 || d.report.Problem == noMemory:
+		d.report.Problem = ""
 	}
-	return time.Now().After(d.startAt) || size > 0 && spare > 2*size
+	return isDue
 }
 
 func (d *duty) designHash() []byte {

@@ -136,3 +136,34 @@ func TestPressureFollowsWhatIsLive(t *testing.T) {
 	kept = nil
 	expect(node.MemoryAmple)
 }
+
+// The machine's checker has only the memory that hosts have given back.
+func TestMemoryIsGivenBackOnceThePressureHasPassed(t *testing.T) {
+	c := newMachine(t, hierarchy{}).cluster
+	c.MemoryMiB = 256
+	kept := make([][]byte, 8)
+	for i := range kept {
+		kept[i] = make([]byte, 24*mib)
+	}
+	runtime.GC()
+	g := NewGauge(NewLimits(c, 0))
+	defer g.Start()()
+	await := func(what string, isSo func() bool) {
+		t.Helper()
+		for began := time.Now(); !isSo(); time.Sleep(50 * time.Millisecond) {
+			if time.Since(began) > 30*time.Second {
+				t.Fatalf("%s never came: %+v", what, g.Reading())
+			}
+		}
+	}
+	await("pressure", func() bool { return g.Reading().Pressure >= node.MemoryFull })
+	clear(kept[4:])
+	await("its end", func() bool { return g.Reading().Pressure == node.MemoryAmple })
+	clear(kept)
+	await("the memory", func() bool {
+		var m runtime.MemStats
+		runtime.ReadMemStats(&m)
+		return m.HeapSys-m.HeapReleased < 24*mib
+	})
+	runtime.KeepAlive(kept)
+}

@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,9 @@ const (
 	collectWhenFull  = 200 * time.Millisecond
 	collectWhenTight = 5 * time.Second
 	forcedShare      = 20
+	// When the pressure has passed, it goes on while each frees one part in freedShare of the budget, and gives that
+	// back to the machine. A calm heap would keep it from the checker for minutes.
+	freedShare = 100
 )
 
 // Reading is what a gauge shows. Used and Budget are in bytes.
@@ -69,6 +73,7 @@ func (g *Gauge) follow(ctx context.Context) {
 	defer reread.Stop()
 	var force <-chan time.Time
 	var took time.Duration // the last forced collection
+	var freeing int64      // what was in use at the last look, for as long as there may be memory to give back
 	for {
 		before := g.Reading()
 		budget := before.Budget
@@ -81,17 +86,33 @@ func (g *Gauge) follow(ctx context.Context) {
 			force = nil
 		case <-force:
 			began := time.Now()
-			runtime.GC()
+			if before.Pressure != node.MemoryAmple {
+				runtime.GC()
+			} else {
+				freeing = giveBack(freeing - budget/freedShare)
+			}
 			took = time.Since(began)
 			force = nil
 		}
 		g.measure(budget)
-		if now := g.Reading().Pressure; now == node.MemoryAmple {
+		if before.Pressure != node.MemoryAmple {
+			freeing = before.Used
+		}
+		if now := g.Reading().Pressure; now == node.MemoryAmple && freeing == 0 {
 			force = nil
 		} else if force == nil || now != before.Pressure {
 			force = time.After(max(collectAfter(now), forcedShare*took))
 		}
 	}
+}
+
+// giveBack collects, and returns all free memory to the machine. It gives what is in use if that is under a size, and else 0.
+func giveBack(size int64) int64 {
+	debug.FreeOSMemory()
+	if used := tune.Needed(); used < size {
+		return used
+	}
+	return 0
 }
 
 func collectAfter(p node.Pressure) time.Duration {
