@@ -63,6 +63,32 @@ func TestARestartOfAllForgetfulNodesBeginsANewRun(t *testing.T) {
 	requireFailure()
 }
 
+func TestAKillOfAllDoesNotMakeARevivalANewRun(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "testdata/afresh"), "--unchecked")
+	restartAll := func(flags ...string) {
+		c.kill(0)
+		c.kill(1)
+		instep(t, 0, append([]string{"up", "--dir", c.Dir}, flags...)...)
+		outlastCut()
+	}
+	c.sendThree()
+	restartAll("--revive") // which revives nothing
+	c.sendThree()
+	c.verify("--invariant", "NothingInvented")
+
+	c.restart()
+	c.sendThree()
+	c.kill(0)
+	instep(t, 0, "up", "--revive", "--dir", c.Dir)
+	outlastCut()
+	restartAll()
+	instep(t, 0, "down", "--dir", c.Dir)
+	if out, _ := instep(t, 1, "verify", "--dir", c.Dir, "--invariant", "NothingInvented"); !bytes.Contains(out, []byte("NothingInvented is false")) {
+		t.Errorf("%s", out)
+	}
+}
+
 func TestANodeThatSitsOutARunDoesNotJoinTwoOthers(t *testing.T) {
 	t.Parallel()
 	source := design(t, "testdata/afresh")

@@ -22,5 +22,5 @@ The marks grow by about 130 bytes for each boot of a node that keeps nothing.
 **Tests.** `TestARestartOfAllForgetfulNodesBeginsANewRun` in `e2e` goes on to that later restart, and failed before the fix. In `trace/verify`: `TestARunEndsWhenNoLifeGoesOn`,
 `TestWhatFollowsADoubtCannotEraseIt` and `TestTheMarksKeepWhereARunBegan`. They replace two tests of the old counters.
 
-**What is left.** A node that is killed while idle records no end. If it had no event and no message since another was revived, and starts again, its log is that of a kill of all, and is taken for one.
+**What is left.** A kill of all still erased the failure, until [a later fix](bug-a-kill-of-all-erases-a-revivals-failure.md).
 A checker that restarts during a doubt keeps the gap until `verify --replay`.

@@ -140,7 +140,7 @@ func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin
 		report.Draining = s.drain != nil
 		report.Recorded = s.host.Stats().Log.Position
 		for _, n := range s.shownNodes() {
-			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars, Failure: n.Failure})
+			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars, Nonce: n.Nonce, Failure: n.Failure})
 		}
 		to <- &report
 	})

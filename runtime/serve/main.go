@@ -181,6 +181,9 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	defer s.close()
 	data.PrintLine = func(text string) { s.messages.Put(len(text), func() { fmt.Fprintln(os.Stderr, text) }) }
 	if command == "settle" {
+		if err := s.findCompany(ctx); err != nil {
+			return err
+		}
 		return s.explainLoss(host.Settle(s.config))
 	}
 	s.lock.ObeyStop()

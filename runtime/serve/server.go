@@ -222,6 +222,9 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if err != nil {
 		return err
 	}
+	if err := s.findCompany(ctx); err != nil {
+		return err
+	}
 	s.config.MaxRun = maxRun
 	s.config.RealTime = true
 	if s.host, err = host.New(s.config); err == nil {
@@ -231,6 +234,14 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
 		tune.Recovered()
 		go releaseRecovery()
+	}
+	return err
+}
+
+// findCompany comes just before a boot. A founding host has had no earlier life, so it does not wait for answers.
+func (s *server) findCompany(ctx context.Context) (err error) {
+	if !s.config.Found {
+		s.config.Beside, err = s.machine.Company(ctx, s.config.Design.Schema, s.config.Host)
 	}
 	return err
 }

@@ -84,6 +84,8 @@ type Config struct {
 	Found bool
 	// Needs is what the nodes must find on the disk.
 	Needs wal.Need
+	// Beside is recorded with the boot.
+	Beside record.Company
 	// Receipt, if set, is evidence of what has been flushed, from outside the disk.
 	Receipt *wal.Receipt
 	Net     netio.Net
@@ -232,7 +234,7 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 			Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
 		Disk: cfg.Disk, Copy: cfg.Copy, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
 		Schema: h.schema, Logger: h.Log, Wake: wake, Waker: cfg.Waker, Random: h.random.Uint64,
-		Needs: cfg.Needs, Receipt: cfg.Receipt,
+		Needs: cfg.Needs, Beside: cfg.Beside, Receipt: cfg.Receipt,
 	}, recovering{h})
 	h.log = log
 	if err == nil {

@@ -78,6 +78,7 @@ func (h *Host) Loads() iter.Seq2[port.Status, int64] {
 type NodeReport struct {
 	Node   deploy.Node
 	Boot   record.BootState
+	Nonce  uint64 // of that boot
 	Status port.Status
 	Vars   map[string]any // the @status variables
 	Steps  uint64
@@ -92,7 +93,7 @@ func (h *Host) Nodes() []NodeReport {
 	reports := make([]NodeReport, len(h.members))
 	for i, m := range h.members {
 		reports[i] = NodeReport{
-			Node: m.place, Boot: m.state, Status: m.Status(), Vars: m.Machine().Report(),
+			Node: m.place, Boot: m.state, Nonce: m.Nonce(), Status: m.Status(), Vars: m.Machine().Report(),
 			Steps: m.Steps(), Held: m.Held(), Inputs: m.Inputs(),
 		}
 		if err := m.Failure(); err != nil {

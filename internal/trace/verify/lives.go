@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/model/fault"
 )
 
 // If no node keeps anything on disk, a restart of them all begins a new run of the design, from its initial state.
-// A boot does not record whether it begins one, or revives a node among the others. It begins one if no life goes on
-// across it. This file keeps the facts that show that, and doubts.go judges a cut in each run that they leave possible.
+// A boot begins one if no life goes on across it, and otherwise revives a node among the others.
+// This file keeps the facts that show which, and doubts.go judges a cut in each run that they leave possible.
 
 // isForgetful reports whether each node comes back from a restart in its initial state.
 func (m *model) isForgetful() bool {
@@ -30,6 +31,8 @@ type lifetime struct {
 	// IsDated says that From is a reading of its machine's time, and was not carried on from the end of its log.
 	IsDated bool `json:"dated,omitempty"`
 	HasQuit bool `json:"quit,omitempty"`
+	// Beside is what its host found of the other nodes as it started.
+	Beside record.Company `json:"beside,omitempty"`
 }
 
 // leastDowntime is, in microseconds, more than a host that goes on from its log's clock takes to record its boot.
@@ -68,6 +71,7 @@ func (n *node) noteLifetime(isBoot bool) {
 	if isBoot && l.From == 0 {
 		l.From = n.item.clock
 		l.Elder = l.From
+		l.Beside = n.beside
 		l.IsDated = l.From > n.logEnd+leastDowntime
 	}
 	slices.SortStableFunc(n.lifetimes, func(a, b *lifetime) int { return cmp.Compare(a.From, b.From) })
@@ -166,9 +170,12 @@ func (g *group) hadEnded(n *node, past []birth) answer {
 		return no
 	}
 	old := n.lifetimeAt(b.From - 1)
+	found, isKnown := b.Beside[n.id]
 	switch {
 	case old == nil || n == b.node:
 		return yes
+	case found == old.Nonce:
+		return no
 	case old.To > b.From:
 		hasOneClock := b.IsDated && n.host.Machine == b.node.host.Machine
 		if hasOneClock || g.joinsLate(past) == yes {
@@ -177,7 +184,7 @@ func (g *group) hadEnded(n *node, past []birth) answer {
 		return perhaps
 	case old.HasQuit:
 		return yes
-	case old == n.lifetimes[len(n.lifetimes)-1] || g.joinsLate(past) != no:
+	case !isKnown && n.host != b.node.host, old == n.lifetimes[len(n.lifetimes)-1], g.joinsLate(past) != no:
 		return perhaps // it may only have been idle
 	}
 	return yes

@@ -5,14 +5,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"instep/internal/engine/disk/record"
 )
 
 // story makes a group of three nodes that keep nothing, from words that each take a second. A+ is a boot of node A, A. a step,
 // A- its stop, and AB a read by B of a message from A. A node that boots with no stop before it had been killed.
+// A booting node finds the others not running, but with A+B it finds B running, and with A+? it gets no answers.
 func story(words string, machines ...string) *group {
 	g := &group{model: &model{}}
 	for index := range 3 {
-		n := &node{model: g.model, group: g, index: index, host: &host{}}
+		n := &node{model: g.model, group: g, id: index, index: index, host: &host{}}
 		if machines != nil {
 			n.host.Machine = machines[index]
 		}
@@ -32,6 +35,14 @@ func tell(g *group, words string) {
 		switch word[1] {
 		case '+':
 			n.life, n.logEnd, n.item.clock, n.nonce = life{}, n.item.clock, clock, clock
+			n.beside = record.Company{0: 0, 1: 0, 2: 0}
+			for _, other := range word[2:] {
+				if other == '?' {
+					n.beside = nil
+				} else {
+					n.beside[int(other-'A')] = g.nodes[other-'A'].nonce
+				}
+			}
 			n.noteLifetime(true)
 		case '-':
 			n.hasQuit = true
@@ -107,6 +118,19 @@ func TestWhatFollowsADoubtCannotEraseIt(t *testing.T) {
 		result := Result{FirstBad: a.failure, Gaps: a.allGaps()}
 		if result.decide(); result.Result != c.want {
 			t.Errorf("after %s on %q: %s, not %s", c.then, c.machines, result.Result, c.want)
+		}
+	}
+}
+
+// The other nodes are idle until they are killed.
+func TestWhatABootFoundDecidesItsRun(t *testing.T) {
+	const first, again = 1e6, 6e6 // the clocks of A's boots
+	for boot, want := range map[string][]uint64{"A+": {again}, "A+?": {again, first}, "A+B": {first}} {
+		for _, machines := range [][]string{nil, {"a", "b", "c"}} {
+			g := story("A+ B+A C+AB AB BC "+boot+" C+A B+AC", machines...)
+			if got := g.runsUntil(again); !slices.Equal(got, want) {
+				t.Errorf("%s on %q: the run began at one of %v", boot, machines, got)
+			}
 		}
 	}
 }

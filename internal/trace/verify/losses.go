@@ -250,6 +250,7 @@ func (n *node) hostBoot(s *record.Segment) {
 	b := s.Boot
 	n.boot = nil
 	n.logEnd = s.Clock
+	n.beside = b.Beside
 	n.unwitnessed = !b.Vouched && b.End != ""
 	isBlank := s.Start.Position == 0 && (p.blank || p.before.last.Log != 0 && !n.isVouched())
 	reason := wentBack

@@ -35,9 +35,10 @@ type node struct {
 	tracer     *tracer
 	events     int64 // the number of the last one, counted over the whole log
 
-	nonce     uint64      // of its last boot
-	logEnd    uint64      // the clock at which its log had ended when its host last started
-	lifetimes []*lifetime // in order; nil unless a restart may begin a new run
+	nonce     uint64         // of its last boot
+	logEnd    uint64         // the clock at which its log had ended when its host last started
+	beside    record.Company // what its host found then
+	lifetimes []*lifetime    // in order; nil unless a restart may begin a new run
 
 	origin
 	life

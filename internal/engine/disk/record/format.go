@@ -139,7 +139,13 @@ type Boot struct {
 	// Lost lists the slots whose nodes went back to an earlier state, or to none.
 	// What they do next follows from a new checkpoint, and not from their events so far.
 	Lost []int `json:"lost,omitempty"`
+	// Beside is what a host whose design keeps nothing on disk found of the other nodes of its groups.
+	Beside Company `json:"beside,omitempty"`
 }
+
+// Company has, by a node's id, the nonce of the life that it was in, or 0 if it was not running.
+// A node is left out if that could not be learnt.
+type Company map[int]uint64
 
 // End is a way in which a log ends.
 type End string

@@ -53,6 +53,8 @@ type Config struct {
 	Waker int
 	// Needs is what the nodes must find on the disk. Open refuses one that has less, and leaves its log as it is.
 	Needs Need
+	// Beside is recorded with the boot.
+	Beside record.Company
 	// Receipt, if set, is kept up to date, and is evidence for Open.
 	Receipt *Receipt
 	// Random gives 64 random bits.

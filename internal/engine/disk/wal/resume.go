@@ -10,7 +10,7 @@ import (
 
 // resume cuts the log at its end, makes what was read durable, and begins the next segment.
 func (r *recovery) resume() error {
-	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0}
+	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0, Beside: r.Beside}
 	boot.Refuted = r.seen != nil && !r.vouched || r.reader != nil && (r.isShort() || r.isBehindReceipt())
 	if r.receipted != nil && (r.reader == nil || r.isBehindReceipt()) {
 		boot.Flushed = r.receipted.Clock

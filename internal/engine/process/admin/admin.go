@@ -105,6 +105,8 @@ type NodeReport struct {
 	ID     int            `json:"id"`
 	Status port.Status    `json:"status"`
 	Vars   map[string]any `json:"vars"` // all its @status variables
+	// Nonce is that of its boot. Earlier releases give none.
+	Nonce uint64 `json:"nonce,omitempty,string"`
 	// Failure says which step has stopped the node, and where in the design.
 	Failure string `json:"failure,omitempty"`
 }

@@ -8,10 +8,14 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/runtime/schema"
 )
 
 // A Forgetful host starts in its initial state. That is a state of the design only if no running node remembers
@@ -77,4 +81,54 @@ func (m Machine) RequireForgotten(ctx context.Context, host int) error {
 		return nil
 	}
 	return obstacles[slices.Min(slices.Collect(maps.Keys(obstacles)))]
+}
+
+// Company asks which lives the other nodes of a starting host's groups are in. By that a check tells a revival from
+// a new run of the design. Nobody is asked if the design keeps anything on disk.
+func (m Machine) Company(ctx context.Context, design *schema.Schema, host int) (record.Company, error) {
+	for index := range design.Nodes {
+		if !Forgets(design, index) {
+			return nil, nil
+		}
+	}
+	client, err := admin.NewClient(m.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	company := record.Company{}
+	admin.Each(m.Peers(host), func(peer int) error {
+		lives := m.livesOn(ctx, client, peer)
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(company, lives)
+		return nil
+	})
+	maps.DeleteFunc(company, func(id int, _ uint64) bool {
+		return !slices.ContainsFunc(m.Group(m.Nodes[id].Group), func(n deploy.Node) bool { return n.Host == host })
+	})
+	return company, nil
+}
+
+// livesOn is the Company of one host's nodes.
+func (m Machine) livesOn(ctx context.Context, client *admin.Client, host int) record.Company {
+	lives := record.Company{}
+	isDown := m.Hosts[host].Machine == "" && !m.Running(host)
+	report := &admin.Report{}
+	if !isDown {
+		answer, err := client.Status(ctx, host)
+		if err == nil {
+			report = answer
+		}
+		isDown = errors.Is(err, syscall.ECONNREFUSED) || report.State == admin.Starting || report.State == admin.Waiting
+	}
+	for _, n := range m.NodesOn(host) {
+		at := slices.IndexFunc(report.Nodes, func(r admin.NodeReport) bool { return r.ID == n.ID && r.Nonce != 0 })
+		if at >= 0 {
+			lives[n.ID] = report.Nodes[at].Nonce
+		} else if isDown {
+			lives[n.ID] = 0
+		}
+	}
+	return lives
 }
