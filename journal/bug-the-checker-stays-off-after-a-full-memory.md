@@ -18,3 +18,5 @@ A worker starts again once what it had is spare, which was not so when it was ev
 **Cost.** At least one more collection after each spell of pressure, under the gauge's bound of a twentieth of the time.
 
 **Tests.** `TestMemoryIsGivenBackOnceThePressureHasPassed` in `process/budget`, and `TestAnEvictedWorkerStartsAgainOnceItsMemoryIsSpare` in `trace/watch`.
+
+**Measured.** Three hosts of 256 MiB were filled until `OOM`, and all keys deleted. Checking went on after about 33 s before the fix, and 8 s after it, in two runs each. The tester's full two minutes did not show in those.
