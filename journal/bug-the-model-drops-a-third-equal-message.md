@@ -13,4 +13,4 @@
 **Test.** `TestEachCopyOfAMessageToASetMayArrive` in `model/plain`.
 
 **Cost.** A client that resends to three servers, which answer each copy, went from 20,951 states to 371,384. The twelve test designs that were compared gained none, and a set that only grows gains none.
-A loop that is bounded in another way, and that has equal letters in one lane, is taken to send any number.
+It also [failed some right loops](bug-check-fails-a-loop-of-three-sends.md).

@@ -41,7 +41,7 @@ func (d *design) delayCopies(b *mailbox) {
 		s.with("readers", table(s.expr("id"), ids, readers))
 		s.with("coming", b.part(s, "late[id]", `to \in readers`))
 	}
-	arrive := d.arrival(b, params, s.expr(`\E m \in coming : late' = [late EXCEPT ![id] = @ \ {m}]`), late)
+	arrive := d.arrival("Arrive_", b, params, s.expr(`\E m \in coming : late' = [late EXCEPT ![id] = @ \ {m}]`), late)
 	for _, reader := range b.slots {
 		if len(b.watched[reader.owner.process]) > 0 {
 			d.addFairAction(*reader.owner, arrive, late, reader.key)

@@ -1,16 +1,51 @@
 package plain_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"instep/internal/selftest/known"
 )
 
-// The porter hears nothing until the caller has finished, so each ring is still on its way.
+const ring = `bell := bell \cup {"ring"}`
+
+// ringing checks a porter who hears nothing until the caller has finished, so that each ring is still on its way.
+func ringing(t *testing.T, caller, first, invariant string) string {
+	t.Helper()
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "bell.tla"), []byte(`---- MODULE bell ----
+EXTENDS Naturals, FiniteSets, Sequences
+One == 1
+(* --algorithm bell {
+    variables bell = {}, door = {};
+    process (caller = 1) variables n = 0, k = 0, left = {1, 2, 3}, list = <<1, 2, 3>>, at = [x |-> 0]; { `+caller+` open: door := door \cup {"open"} }
+    process (porter = 2) variables heard = 0, knocked = FALSE, late = FALSE; {
+    wait: await "open" \in door;
+    hear: while (heard < 9) {
+            with (m \in bell) {
+                await `+first+`;
+                bell := bell \ {m};
+                heard := heard + 1;
+                late := late \/ (knocked /\ m = "ring");
+                knocked := knocked \/ m = "knock";
+            }
+        }
+    }
+} *)
+Inv == `+invariant+`
+====
+---- CONFIG bell ----
+INVARIANT Inv
+CHECK_DEADLOCK FALSE
+====`), 0o600))
+	return checked(t, open(t, dir, "[mailbox.bell]\nkind = 'set'\n[mailbox.door]\nkind = 'set'\n")).String()
+}
+
 func TestEachCopyOfAMessageToASetMayArrive(t *testing.T) {
 	const (
-		ring    = `bell := bell \cup {"ring"}`
 		knock   = `bell := bell \cup {"knock"}`
 		counted = `a: while (n < 4) { n := n + 1; ` + ring + ` };`
 		listed  = `a: ` + ring + `; b: ` + ring + `; c: ` + ring + `; d: ` + ring + `;`
@@ -32,34 +67,82 @@ func TestEachCopyOfAMessageToASetMayArrive(t *testing.T) {
 		{counted, "Cardinality(bell) < 9", "heard <= 4", true},
 		{inOrder, `bell = {m}`, "~late", true},
 	} {
-		dir := t.TempDir()
-		must(t, os.WriteFile(filepath.Join(dir, "bell.tla"), []byte(`---- MODULE bell ----
-EXTENDS Naturals, FiniteSets
-(* --algorithm bell {
-    variables bell = {}, door = {};
-    process (caller = 1) variable n = 0; { `+c.caller+` open: door := door \cup {"open"} }
-    process (porter = 2) variables heard = 0, knocked = FALSE, late = FALSE; {
-    wait: await "open" \in door;
-    hear: while (heard < 9) {
-            with (m \in bell) {
-                await `+c.first+`;
-                bell := bell \ {m};
-                heard := heard + 1;
-                late := late \/ (knocked /\ m = "ring");
-                knocked := knocked \/ m = "knock";
-            }
-        }
-    }
-} *)
-Inv == `+c.invariant+`
-====
----- CONFIG bell ----
-INVARIANT Inv
-CHECK_DEADLOCK FALSE
-====`), 0o600))
-		report := checked(t, open(t, dir, "[mailbox.bell]\nkind = 'set'\n[mailbox.door]\nkind = 'set'\n")).String()
+		report := ringing(t, c.caller, c.first, c.invariant)
 		if want := map[bool]string{true: "ok: ", false: "Inv is violated"}[c.holds]; !strings.Contains(report, want) {
 			t.Errorf("%s, with %s and %s, gives: %.200s", c.caller, c.first, c.invariant, report)
 		}
 	}
+}
+
+func TestALoopOfThreeSendsIsHeardThreeTimes(t *testing.T) {
+	for _, caller := range []string{
+		`a: while (n < 3) { RING; b: n := n + 1 };`,
+		`a: while (n < 3) { n := n + 1; b: RING };`,
+		`a: while (n < 3) { RING; n := 1 + n };`,
+		`a: while (n < 3) { RING; n := n + One };`,
+		`a: while (at.x < 3) { RING; b: at.x := @ + 1 };`,
+		`z: n := 3; a: while (n > 0) { RING; b: n := n - 1 }; n := 3;`,
+		`a: while (k < 2) { n := k; k := k + 1; b: while (n < 2) { RING; c: n := n + 1 } };`,
+		`a: while (left # {}) { RING; b: with (x \in left) { left := left \ {x} } };`,
+		`z: left := {}; a: while (left # 1..3) { RING; b: with (x \in (1..3) \ left) { left := left \cup {x} } };`,
+		`a: while (list # <<>>) { RING; b: list := Tail(list) };`,
+		`a: either { await n < 3; n := 1 + n; RING; goto a } or goto a or skip;`,
+	} {
+		caller = strings.ReplaceAll(caller, "RING", ring)
+		for invariant, want := range map[string]string{"heard <= 3": "ok: ", "heard <= 2": "Inv is violated"} {
+			if report := ringing(t, caller, "TRUE", invariant); !strings.Contains(report, want) {
+				t.Errorf("%s, with %s, gives: %.200s", caller, invariant, report)
+			}
+		}
+	}
+}
+
+// Each of these moves a variable, and can still ring for ever. Its model must be finite, and have a sixth ring.
+func TestALoopThatOnlySeemsToEndIsFolded(t *testing.T) {
+	for _, loop := range []string{
+		`b: if (n < 2) { n := n + 1 };`,
+		`b: n := n + 1; c: if (n = 2) { n := 0 };`,
+		`b: n := n + 1; c: n := n - 1;`,
+		`b: n := n + 0;`,
+		`b: with (x \in {1}) { left := left \ {x} };`,
+		`b: either { await n < 1; n := n + 1 } or skip;`,
+	} {
+		caller := `a: ` + ring + `; ` + loop + ` d: either goto a or skip;`
+		for invariant, want := range map[string]string{"heard <= 9": "ok: ", "heard <= 5": "Inv is violated"} {
+			if report := ringing(t, caller, "TRUE", invariant); !strings.Contains(report, want) {
+				t.Errorf("%s, with %s, gives: %.200s", caller, invariant, report)
+			}
+		}
+	}
+}
+
+func TestThreeRequestsGetThreeAnswers(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "echo.tla"), []byte(`---- MODULE echo ----
+EXTENDS Naturals
+(* --algorithm echo {
+    variables pings = {}, pongs = {};
+    process (client = 1) variable n = 0; {
+    ask:  while (n < 3) { n := n + 1; pings := pings \cup {"ping"} };
+    hear: while (n < 9) { with (m \in pongs) { pongs := pongs \ {m}; n := n + 1 } }
+    }
+    process (server = 2) { serve: while (TRUE) { with (m \in pings) { pings := pings \ {m}; pongs := pongs \cup {"pong"} } } }
+} *)
+Inv == n <= 6
+====
+---- CONFIG echo ----
+INVARIANT Inv
+CHECK_DEADLOCK FALSE
+====`), 0o600))
+	if report := checked(t, open(t, dir, "[mailbox.pings]\nkind = 'set'\n[mailbox.pongs]\nkind = 'set'\n")).String(); !strings.Contains(report, "ok: ") {
+		t.Errorf("%.200s", report)
+	}
+}
+
+func TestALoopThatDoublesIsHeardThreeTimes(t *testing.T) {
+	var wrong error
+	if report := ringing(t, `z: n := 1; a: while (n < 8) { `+ring+`; n := 2 * n };`, "TRUE", "heard <= 3"); !strings.Contains(report, "ok: ") {
+		wrong = errors.New("check finds a fourth ring")
+	}
+	known.Issue(t, "a-bounded-loop-is-taken-to-send-for-ever", wrong)
 }

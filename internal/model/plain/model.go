@@ -158,14 +158,27 @@ func (d *design) delayStep(shared *script, b *mailbox, step *ir.Step) {
 	p := step.Process
 	step.Body = shared.nested(func(s *script) {
 		s.with("self", named(p.Self)).with("own", d.own(b, p))
-		after := "MailAfter(how, " + d.bindCounted(s, step) + ", transit, own, empty, self, boxes)"
-		leave := s.nested(func(s *script) {
-			s.assign("transit", after)
-			s.assign("mail", b.fromBoxes("MailAll(kind, transit)"))
-		})
+		counted := d.bindCounted(s, step)
+		after := func(label string) string {
+			return "MailAfter(how, " + counted(label) + ", transit, own, empty, self, boxes)"
+		}
+		leave := func(label string) []ir.Stmt {
+			return s.nested(func(s *script) {
+				s.assign("transit", after(label))
+				s.assign("mail", b.fromBoxes("MailAll(kind, transit)"))
+			})
+		}
 		s.assign("mail", b.fromBoxes("MailSeen(transit, own, empty)"))
-		all := s.expr(b.fromBoxes("MailAll(kind, " + after + ")"))
-		s.add(ir.AtExits(d.besideAll(b, step.Body, all, false), leave)...)
+		all := s.expr(b.fromBoxes("MailAll(kind, " + after(anywhere) + ")"))
+		s.add(ir.Rewrite(d.besideAll(b, step.Body, all, false), func(stmt ir.Stmt) []ir.Stmt {
+			if exit, ok := stmt.(*ir.Goto); ok {
+				return append(leave(exit.Label), stmt)
+			}
+			return []ir.Stmt{stmt}
+		})...)
+		if ir.RunsOff(step.Body) {
+			s.add(leave(anywhere)...)
+		}
 	})
 }
 
@@ -185,12 +198,12 @@ func (d *design) addArrivals(s *script, b *mailbox, transit *ir.Var) {
 	params := []*ir.Bound{s.bind("key"), s.bind("from")}
 	action := s.expr(`from \in DOMAIN transit[key].onTheWay /\ transit' = [transit EXCEPT ![key] = Arrived(kind, @, from)] /\ mail' = (` +
 		b.fromBoxes("MailAll(kind, transit')") + ")")
-	arrive := d.arrival(b, params, action, transit, b.v)
+	arrive := d.arrival("Arrive_", b, params, action, transit, b.v)
 	// A further copy changes nothing that properties see, and need not come.
 	var repeat *ir.Def
 	if b.kind == set && !b.grows() {
 		params := []*ir.Bound{s.bind("key"), s.bind("from")}
-		repeat = d.arrival(b, params, s.expr(`from \in DOMAIN transit[key].onTheWay /\ \E slot \in Repeated(transit[key], from) : transit' = [transit EXCEPT ![key] = slot]`), transit)
+		repeat = d.arrival("Repeat_", b, params, s.expr(`from \in DOMAIN transit[key].onTheWay /\ \E slot \in Repeated(transit[key], from) : transit' = [transit EXCEPT ![key] = slot]`), transit)
 	}
 	for _, to := range b.slots {
 		if to.owner == nil || b.kind != set && !d.isSlow(b, to) {
@@ -209,8 +222,8 @@ func (d *design) addArrivals(s *script, b *mailbox, transit *ir.Var) {
 }
 
 // arrival defines an action that changes only the given variables.
-func (d *design) arrival(b *mailbox, params []*ir.Bound, action *ir.Expr, changed ...*ir.Var) *ir.Def {
-	arrive := &ir.Def{Name: d.Design.FreshName("Arrive_" + b.v.Name), Module: d.Design.Name, Pos: b.v.Pos, Params: params, Body: action}
+func (d *design) arrival(prefix string, b *mailbox, params []*ir.Bound, action *ir.Expr, changed ...*ir.Var) *ir.Def {
+	arrive := &ir.Def{Name: d.Design.FreshName(prefix + b.v.Name), Module: d.Design.Name, Pos: b.v.Pos, Params: params, Body: action}
 	d.arrivals = append(d.arrivals, arrival{arrive, changed})
 	d.Design.Defs = append(d.Design.Defs, arrive)
 	return arrive

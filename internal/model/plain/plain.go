@@ -73,6 +73,7 @@ type design struct {
 	instances []instance      // of those processes, by node
 	boxes     []*mailbox
 	asked     []*ir.Var // the globals of which keepsItsKeys is finding out
+	repeats   repeats
 	errs      diag.List
 
 	// What the model adds to its next-state action.
@@ -146,6 +147,7 @@ func Model(loaded *lower.Loaded, o Options) error {
 	if len(d.errs) > 0 {
 		return d.errs.Distinct()
 	}
+	d.repeats = d.findRepeats()
 	for _, b := range d.boxes {
 		d.delay(b)
 	}
