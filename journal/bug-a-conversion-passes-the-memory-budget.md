@@ -10,7 +10,10 @@
 
 **Not chosen.** A temporary file needs as much disk again, and a rehearsal writes nothing.
 
-**Tests.** `TestAConversionFitsInTheRoomThatTheStoreLeaves` in `disk/convert` now measures live memory for a table, since a stream allocates as much as it reads. `TestALargeVariableIsConvertedAsASmallOneIs` compares the two ways.
+**Tests.** `TestAConversionFitsInTheRoomThatTheStoreLeaves` in `disk/convert` measures live memory, since a stream allocates as much as it reads. `TestALargeVariableIsConvertedAsASmallOneIs` compares the two ways.
+
+**What the first fix missed.** A reviewer (a model) saw that the test took samples only in the last pass, and had lost its first input, one string of 16 MiB. That still took up to 65 MiB more.
+A string is now skipped and copied in pieces. The test samples every pass, and was seen to fail when the counting pass keeps its output.
 
 **Cost.** A stream must know its size, so such a variable is converted twice, and the checkpoint is read twice more for each, and once more in all. The time was not measured.
 

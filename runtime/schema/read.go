@@ -75,7 +75,7 @@ func (t *Type) Skip(in *wire.Reader) {
 	case Bool, Int, Symbol:
 		in.Uint()
 	case Bytes:
-		in.Text()
+		in.SkipText()
 	case Optional:
 		if in.Bool() {
 			t.Elem.Skip(in)

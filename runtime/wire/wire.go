@@ -214,6 +214,22 @@ func (r *Reader) longText(copied bool) string {
 	return r.Take(r.Count())
 }
 
+// SkipText passes what Text would read.
+func (r *Reader) SkipText() {
+	if _, end := shortText(r.data, r.at); end > 0 {
+		r.at = end
+		return
+	}
+	r.Skip(r.Count())
+}
+
+// Skip passes n bytes. It brings only a few of a stream's into memory at a time.
+func (r *Reader) Skip(n int) {
+	for ; n > 0 && !r.Bad(); n -= streamWindow {
+		r.Take(min(n, streamWindow))
+	}
+}
+
 // Take reads n bytes.
 func (r *Reader) Take(n int) string {
 	if n > len(r.data)-r.at && !r.fetch(n) {

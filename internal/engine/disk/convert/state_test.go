@@ -1,12 +1,12 @@
 package convert
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"instep/internal/selftest/known"
@@ -19,7 +19,11 @@ func designOf(migrations []schema.Migration, vars ...schema.Var) *schema.Schema 
 }
 
 func storedAs(s *schema.Schema, state string) Stored {
-	open := func() *wire.Reader { return new(wire.NewStream(bufio.NewReader(strings.NewReader(state)), len(state))) }
+	return storedIn(s, len(state), func() io.Reader { return strings.NewReader(state) })
+}
+
+func storedIn(s *schema.Schema, size int, source func() io.Reader) Stored {
+	open := func() *wire.Reader { return new(wire.NewStream(source(), size)) }
 	return Stored{s, open(), func(read func(*wire.Reader) error) error { return read(open()) }}
 }
 
@@ -45,31 +49,73 @@ func liveBytes() int {
 	return int(stats.HeapAlloc)
 }
 
+// peak is the most live memory that has been seen.
+type peak struct {
+	sync.Mutex
+	bytes int
+}
+
+func (p *peak) sample() {
+	p.Lock()
+	defer p.Unlock()
+	p.bytes = max(p.bytes, liveBytes())
+}
+
+// sampled is a stored state that takes a sample as each MiB of it is read.
+type sampled struct {
+	*strings.Reader
+	most *peak
+}
+
+func (s sampled) Read(into []byte) (int, error) {
+	before := s.Len()
+	n, err := s.Reader.Read(into)
+	if before>>20 != s.Len()>>20 {
+		s.most.sample()
+	}
+	return n, err
+}
+
 // The store takes writes until its data fills three quarters of its host's budget, so a third as much again is all the room there is.
+// That holds in every pass over the stored state.
 func TestAConversionFitsInTheRoomThatTheStoreLeaves(t *testing.T) {
-	table := tableOf(16 << 10)
+	text := string(wire.AppendString(nil, strings.Repeat("v", 16<<20)))
 	seven := string(wire.AppendInt(nil, 7))
 	fields := []schema.Migration{{Name: "more", Fields: schema.Fields{"f": {byte(schema.TagTrue)}}}}
-	early, late := designOf(nil, tableVar, numberVar), designOf(fields, numberVar, tableVar)
-	for _, c := range []struct {
-		from, to    *schema.Schema
-		state, want string
-	}{{early, late, table + seven, seven + table}, {late, early, seven + table, table + seven}} {
-		before, most := liveBytes(), 0
-		err := transfer{from: c.from, to: c.to}.load(storedAs(c.from, c.state), "\x00\x00", func(in *wire.Reader) error {
-			for rest := c.want; rest != ""; {
-				size := min(len(rest), 1<<20)
-				if in.Left() != len(rest) || in.Take(size) != rest[:size] {
-					return errors.New("the state has changed")
+	for name, c := range map[string]struct {
+		of          *schema.Type
+		data, first string
+	}{
+		"a table":        {tableVar.Type, tableOf(16 << 10), "\x00"},
+		"a string":       {textType, text, "\x00"},
+		"a boxed string": {boxedType, string([]byte{byte(schema.TagString)}) + text, string([]byte{byte(schema.TagTrue)})},
+	} {
+		large := schema.Var{Name: "data", Durable: true, Type: c.of}
+		designs := []*schema.Schema{designOf(nil, large, numberVar), designOf(fields, numberVar, large)}
+		states := []string{c.data + seven, seven + c.data}
+		initials := []string{c.first + "\x00", "\x00" + c.first}
+		for from, state := range states {
+			to := 1 - from
+			var most peak
+			before := liveBytes()
+			stored := storedIn(designs[from], len(state), func() io.Reader { return sampled{strings.NewReader(state), &most} })
+			err := transfer{from: designs[from], to: designs[to]}.load(stored, initials[to], func(in *wire.Reader) error {
+				for rest := states[to]; rest != ""; {
+					size := min(len(rest), 1<<20)
+					if in.Left() != len(rest) || in.Take(size) != rest[:size] {
+						return errors.New("the state has changed")
+					}
+					rest = rest[size:]
+					most.sample()
 				}
-				rest = rest[size:]
-				most = max(most, liveBytes()-before)
+				return nil
+			})
+			if taken := most.bytes - before; err != nil || taken > len(c.data)/3 {
+				t.Errorf("converting %s of %d MiB took %d MiB more; error: %v", name, len(c.data)>>20, taken>>20, err)
 			}
-			return nil
-		})
-		if err != nil || most > len(table)/3 {
-			t.Errorf("converting %d MiB took %d MiB more; error: %v", len(table)>>20, most>>20, err)
 		}
+		runtime.KeepAlive(states) // freeing an input would hide as much
+		runtime.KeepAlive(c.data)
 	}
 }
 

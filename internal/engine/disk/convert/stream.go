@@ -121,23 +121,16 @@ func (t transfer) survey(s Stored) ([]variable, error) {
 				stored[i].encoded = in.Take(size)
 				continue
 			}
-			pass(in, size)
+			in.Skip(size)
 			stored[i].source = func(read func(*wire.Reader) error) error {
 				return s.Again(func(in *wire.Reader) error {
-					pass(in, offsets[i])
+					in.Skip(offsets[i])
 					return read(in)
 				})
 			}
 		}
 		return nil
 	})
-}
-
-// pass skips bytes.
-func pass(in *wire.Reader, size int) {
-	for ; size > 0; size -= chunk {
-		in.Take(min(size, chunk))
-	}
 }
 
 // needsWhole reports whether a rule reads a variable, or the way back must compare it to see that nothing is lost.

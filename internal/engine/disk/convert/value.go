@@ -80,7 +80,7 @@ func (c *converter) value(from, to *schema.Type) {
 	case schema.Int:
 		c.out = wire.AppendInt(c.out, c.in.Int())
 	case schema.Bytes:
-		c.out = wire.AppendString(c.out, c.in.Text())
+		c.text()
 	case schema.Log, schema.Seq, schema.Set, schema.Func:
 		if from.Kind == schema.Log {
 			c.out = wire.AppendInt(c.out, c.in.Int())
@@ -100,6 +100,14 @@ func (c *converter) value(from, to *schema.Type) {
 		}
 	default:
 		c.boxed()
+	}
+}
+
+// text copies a string, which may itself be too large to hold.
+func (c *converter) text() {
+	for left := c.count(); left > 0 && !c.in.Bad(); left -= chunk {
+		c.out = append(c.out, c.in.Take(min(left, chunk))...)
+		c.flush(chunk)
 	}
 }
 
@@ -212,7 +220,7 @@ func (c *converter) boxed() {
 	case schema.TagInt:
 		c.out = wire.AppendInt(c.out, c.in.Int())
 	case schema.TagString, schema.TagModel:
-		c.out = wire.AppendString(c.out, c.in.Text())
+		c.text()
 	case schema.TagSeq, schema.TagSet, schema.TagFunc:
 		for range c.count() {
 			c.boxed()
