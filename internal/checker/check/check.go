@@ -118,7 +118,7 @@ func LoadEdited(p *project.Project, c project.Check, lib []string, edit func(*ir
 	if err := plain.Model(loaded, p.Plain()); err != nil {
 		return nil, err
 	}
-	return fault.Apply(d, p.Settings, fault.Options{})
+	return fault.Apply(d, p.Settings, fault.Options{Breaks: true})
 }
 
 // All runs checks, up to the first violation. An error means that the input is at fault.

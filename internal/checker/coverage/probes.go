@@ -30,6 +30,7 @@ type event struct {
 	outcome outcome
 	batch   diag.Pos // of a read that gave two requests or more
 	restart string   // the first process of the node
+	broken  string   // the port on which a connection broke
 	fault   string   // the name of a fault that the configuration allows
 }
 
@@ -132,18 +133,25 @@ func (p *Probes) ProbeFaults(model *ir.Design) {
 			continue
 		}
 		step := fault.Steps[0]
+		restarts := false
 		ir.WalkStmts(step.Body, func(s ir.Stmt) {
 			victims, ok := s.(*ir.Either)
 			if !ok {
 				return
 			}
-			// The branch for a node has the position of the node's first process.
+			// The branch for a node has the position of the node's first process, and that for a port has its variable's.
 			for i, b := range victims.Branches {
-				if n := slices.IndexFunc(model.Processes, func(q *ir.Process) bool { return q.Pos == b.Pos }); n >= 0 {
+				if n := slices.IndexFunc(model.Vars, func(v *ir.Var) bool { return v.Pos == b.Pos }); n >= 0 {
+					prefix(&victims.Branches[i].Body, event{broken: model.Vars[n].Name})
+				} else if n := slices.IndexFunc(model.Processes, func(q *ir.Process) bool { return q.Pos == b.Pos }); n >= 0 {
 					prefix(&victims.Branches[i].Body, event{restart: model.Processes[n].Name})
+					restarts = true
 				}
 			}
 		})
+		if !restarts {
+			continue // a configuration has a budget of breaks without asking for one
+		}
 		spent := event{fault: p.config + ": fault " + fault.Name}
 		prefix(&step.Body, spent)
 		p.faults = append(p.faults, spent)

@@ -124,6 +124,16 @@ PortHistory(old, new) ==
      taken |-> UNION {{<<n, r>> : r \in (old[n].replies \ new[n].replies) \cup (old[n].repeats \ new[n].repeats)}
                       : n \in DOMAIN new}]
 
+(* A connection can also break while its node stays up. The node reads it as *)
+(* closed, and its last requests may never arrive. This default is only for  *)
+(* a configuration that has other faults, and neither Urgent nor MayFail.    *)
+MaxBreaks == 1
+
+PortBreaks(p, conn, mayLose) ==
+    LET Before(r) == {q \in p.requests : q.conn # conn \/ q.seq < r.seq}
+        arrived == {p.requests} \cup {Before(r) : r \in {r \in p.requests : mayLose /\ r.conn = conn}}
+    IN {[PortClose(p, conn) EXCEPT !.requests = requests] : requests \in arrived}
+
 (* A timer's or a detector's variable is how often it may still say TRUE.    *)
 Spend(budget) == IF budget > 0 THEN budget - 1 ELSE budget
 (* Reading a timer says whether it has expired. This only gives that a name. *)

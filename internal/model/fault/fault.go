@@ -52,6 +52,8 @@ type Options struct {
 	Outgoing *Outgoing
 	// Kills is allowed to a configuration that has no faults of its own.
 	Kills int
+	// Breaks lets clients' connections break, as far as the configuration allows.
+	Breaks bool
 	// Stranger, if set, takes the place of the design's clients.
 	Stranger *Stranger
 }
@@ -73,6 +75,8 @@ type model struct {
 
 	budget, past, damaged *ir.Var // nil unless the bounds need them
 	losses                *ir.Var // nil unless liveness is checked on a lossy link
+	breaks                *ir.Var // nil unless connections break
+	breakable             []*layout.Resource
 	disk, outbox          *ir.Var // nil unless disks are buffered
 	shadows               map[*ir.Var]*ir.Var
 	copies                map[*ir.Var]*ir.Var // of a private global, by node
@@ -160,6 +164,9 @@ func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 	}
 	m.addBudget()
 	m.addLossBudget()
+	if opts.Breaks {
+		m.addBreakBudget()
+	}
 	if len(m.bounds.Urgent) > 0 {
 		m.busy = addVar(m.Design, "busy", nil)
 	}
@@ -181,6 +188,7 @@ func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 		m.addUpgrades()
 	}
 	m.addLosses()
+	m.addBreaks()
 	m.extendBehaviour(m.Vars[ownVars:], halves)
 	if m.Model.View != nil && len(view) > 0 {
 		m.Model.View = tuple(append(view, m.Model.View)...)
