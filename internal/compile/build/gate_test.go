@@ -87,6 +87,9 @@ var lateReset = before("if (clock[self] > 500) { last := 0; };")
 var batched = []string{"ref clock[_])", "ref clock[_], ref batch[_])", "with (r = port[self])", "with (all = batch[self], r = all[1])",
 	"ref clocks[_])", "ref clocks[_], ref clients[_])", "via Clock;", "via Clock mapping @3[_] via PortBatch;"}
 
+// patient keeps the client from sending again while its node still has the request of a broken connection.
+var patient = []string{"await ~PortIsOpen(clients[1], n)", "await ~PortIsOpen(clients[1], n) /\\ clients[1].requests = {}"}
+
 // pipelined makes the client send two requests at once.
 var pipelined = []string{"PortSend(clients[1], n, 1, 0)", "PortSend(PortSend(clients[1], n, 1, 0), n, 2, 0)"}
 
@@ -118,7 +121,7 @@ func TestWhatChecksMustCover(t *testing.T) {
 		"a property of the constants":         {[]string{"Distinct Sorted", "Trivial"}, []string{"property"}},
 		"a restart where nothing is checked": {[]string{" MaxCrashes = 1", "", "[constants]", "[[check]]\n[[check]]\nconfig = 'bare.cfg'\n[constants]"},
 			[]string{"restart of S"}},
-		"batches of one": {batched, []string{"batch from batch"}},
+		"batches of one": {slices.Concat(batched, patient), []string{"batch from batch"}},
 		"batches of two": {edits: slices.Concat(batched, pipelined)},
 		"a bound of one on batches": {slices.Concat(batched, pipelined, []string{"MaxCrashes = 1", "MaxCrashes = 1 MaxBatch = 1"}),
 			[]string{"batch from batch"}},

@@ -124,16 +124,6 @@ PortHistory(old, new) ==
      taken |-> UNION {{<<n, r>> : r \in (old[n].replies \ new[n].replies) \cup (old[n].repeats \ new[n].repeats)}
                       : n \in DOMAIN new}]
 
-(* A connection can also break while its node stays up. The node reads it as *)
-(* closed, and its last requests may never arrive. This default is only for  *)
-(* a configuration that has other faults, and neither Urgent nor MayFail.    *)
-MaxBreaks == 1
-
-PortBreaks(p, conn, mayLose) ==
-    LET Before(r) == {q \in p.requests : q.conn # conn \/ q.seq < r.seq}
-        arrived == {p.requests} \cup {Before(r) : r \in {r \in p.requests : mayLose /\ r.conn = conn}}
-    IN {[PortClose(p, conn) EXCEPT !.requests = requests] : requests \in arrived}
-
 (* A timer's or a detector's variable is how often it may still say TRUE.    *)
 Spend(budget) == IF budget > 0 THEN budget - 1 ELSE budget
 (* Reading a timer says whether it has expired. This only gives that a name. *)
@@ -316,4 +306,23 @@ BootRelease(boot, outs) ==
     }
 }
 *)
+
+(* A connection can also break while its node stays up. The node reads it as *)
+(* closed, and its last requests may never arrive. This default is only for  *)
+(* a configuration that has other faults, and neither Urgent nor MayFail.    *)
+MaxBreaks == 1
+
+PortBreaks(p, conn, mayLose) ==
+    LET Before(r) == {q \in p.requests : q.conn # conn \/ q.seq < r.seq}
+        arrived == {p.requests} \cup {Before(r) : r \in {r \in p.requests : mayLose /\ r.conn = conn}}
+    IN {[PortClose(p, conn) EXCEPT !.requests = requests] : requests \in arrived}
+
+(* The answers to which a real resource can keep for ever, given its variable. *)
+(* Fairness forces a step only if it is enabled with each of them.           *)
+SteadySuspicions(budget) == IF budget < 0 THEN BOOLEAN ELSE {FALSE}
+SteadyPressures(budget) == IF budget < 0 THEN {0, MemoryTight, MemoryFull} ELSE {0}
+SteadyExpiries(budget) == {budget # 0}
+SteadyTimes(now) == {MaxClock}
+SteadyLengths(inbox) == {LinkCount(inbox)}
+SteadyChoices(sets) == {f \in [DOMAIN sets -> UNION {sets[k] : k \in DOMAIN sets}] : \A k \in DOMAIN sets : f[k] \in sets[k]}
 =============================================================================

@@ -43,7 +43,7 @@ func uses(p *ir.Process, port *ir.Var, operator *ir.Def) bool {
 
 // overrides reports whether the configuration sets a standard definition.
 func (m *model) overrides(name string) bool {
-	return slices.ContainsFunc(m.Model.Overrides, func(o ir.Override) bool { return o.Def == standard(m.Design, name) })
+	return slices.ContainsFunc(m.Model.Overrides, func(o ir.Override) bool { return o.Name == name })
 }
 
 // portsToBreak lists the ports whose connections the model breaks. A configuration that has no

@@ -84,7 +84,8 @@ type model struct {
 	leftovers             map[*ir.Var]*ir.Var // of a reliable link, by mailbox: the messages from their senders' earlier boots
 	unanswered            []*ir.Var           // one for each port whose replies are counted, by node
 	notes                 *ir.Var
-	busy                  *ir.Var // nil unless something is urgent
+	busy                  *ir.Var      // nil unless something is urgent
+	steady                []steadiness // empty unless liveness is checked
 	urgent                []urgentWork
 	mixing                *mixing // nil unless nodes may run an older version
 }
@@ -175,12 +176,14 @@ func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 	}
 	m.supplyValues()
 	m.deploy()
+	m.steadyFairness()
 	view := each(m.Vars[ownVars:], whole)
 	if opts.Observe {
 		m.notes = addVar(m.Design, "notes", tuple())
 	}
 	m.findUrgent(opts.Observe && m.mode.isUnsplit())
 	m.instrument(halves)
+	m.weakenFairness()
 	m.addFlushes()
 	m.prioritize()
 	m.addFaults() // which can interrupt urgent work
