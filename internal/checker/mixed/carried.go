@@ -68,11 +68,15 @@ func (m *merger) carry(p *prover, steps []*ir.Step) {
 		})
 	}
 	for name, values := range given {
-		isShared := slices.ContainsFunc(m.deployed[1-p.side].Vars, func(v *ir.Var) bool { return m.nameOf(v) == name })
-		if !isShared && len(slices.Compact(digestsOf(values))) == 1 {
+		if !m.isIn(1-p.side, name) && len(slices.Compact(digestsOf(values))) == 1 {
 			p.store[name] = values[0]
 		}
 	}
+}
+
+// isIn reports whether one side has a variable.
+func (m *merger) isIn(side int, name string) bool {
+	return slices.ContainsFunc(m.deployed[side].Vars, func(v *ir.Var) bool { return m.nameOf(v) == name })
 }
 
 // changedInMoving gives, by its id, each assignment that a step gains while another loses one of that variable, and that is like none of those.

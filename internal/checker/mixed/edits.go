@@ -56,7 +56,8 @@ func (e edit) String() string {
 	return e[1].String()
 }
 
-// target is a stored variable, a link or a port, or a part of it, by the keys that lead there; or else a station.
+// target is a stored variable, a link or a port, or a part of it, by the keys that lead there; or a station;
+// or both, if the station is a statement that changes the variable.
 // The zero target stands for any variable, link or port.
 type target struct {
 	variable, field string
@@ -65,9 +66,16 @@ type target struct {
 
 func (t target) String() string {
 	name := t.variable[strings.LastIndex(t.variable, ".")+1:]
+	place := fmt.Sprintf("%s:%d:%d", t.station.pos.File, t.station.pos.Line, t.station.pos.Col)
 	switch {
+	case t.station.demand.isOfGauge():
+		return "the value at " + place + ", which never varies in the model"
+	case t.station.demand == isDecided && t.variable == "":
+		return "the statement at " + place
+	case t.station.demand == isDecided:
+		return target{variable: t.variable, field: t.field}.String() + " by the statement at " + place
 	case t.station != station{}:
-		return fmt.Sprintf("the value at %s:%d:%d", t.station.pos.File, t.station.pos.Line, t.station.pos.Col)
+		return "the value at " + place
 	case strings.Contains(t.field, atPosition):
 		return fmt.Sprintf("the item %s in %s", strings.ReplaceAll(t.field, atPosition, ""), name)
 	case t.field != "":

@@ -129,6 +129,9 @@ func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
 		"a local name's reply":  {reply, "balance |-> LET shown == balance + 1 IN IF shown > 1 THEN shown ELSE 0]"},
 		"every second item": append(withVariable("page = <<>>, \\* @durable"), charge,
 			charge+" with (n = Fee(0)) { page := [j \\in 1..2 |-> IF j = 1 THEN 0 ELSE n + log[applied]]; };", "Append(log, r.body)", "Append(log, r.body + 1)"),
+		"a guard around statements": {"log := Append(log, r.body);", "if (r.body > 1) { log := Append(log, r.body); };"},
+		"a page by its indices": append(withVariable("page = <<>>, \\* @durable"), charge,
+			charge+` page := [j \in 1..2 * Len(log) |-> log[(j + 1) \div 2]];`),
 		"another deposit":        {"Append(log, r.body)", "Append(log, r.body + 1)"},
 		"a request that it bars": {"r.body > 0", "r.body > 1"},
 	} {
@@ -137,6 +140,37 @@ func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
 			requireVerdict(t, bank(t), bank(t, edits), explore.OK, "")
 		})
 	}
+}
+
+func TestAnEditOfOneCounterNeedNotChangeTheOthers(t *testing.T) {
+	for name, test := range map[string]struct{ counts, reply, shape string }{
+		"a reply that lists them": {"counts[1] := @ + Rate;", `[k \in 1..2 |-> counts[k - 1]]`, "Seq(Int)"},
+		"a reply of records":      {"counts[1] := @ + Rate;", `[k \in 1..2 |-> [key |-> k, n |-> counts[k - 1]]]`, "Seq({key: Int, n: Int})"},
+		"one statement for all":   {`counts := [k \in 0..1 |-> counts[k] + (IF k = 1 THEN Rate ELSE 0)];`, "counts[1]", "Int"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			with := func(rate string) mixed.Version {
+				return bank(t, withVariable("counts = [k \\in 0..1 |-> 0], \\* @durable"), []string{
+					"Fee(n) ==", "Rate == " + rate + "  Fee(n) ==", charge, charge + test.counts,
+					"\\* @type: Int -> {applied: Int, balance: Int};", "\\* @type: Int -> {applied: Int, balance: " + test.shape + "};",
+					"balance |-> balance]", "balance |-> " + test.reply + "]",
+				})
+			}
+			requireVerdict(t, with("0"), with("1"), explore.OK, "")
+		})
+	}
+}
+
+// The old arm is most like the new second one. The product has one value, and hides nothing.
+func TestAnArmMayComeBeforeOneThatChanges(t *testing.T) {
+	t.Parallel()
+	with := func(arms string) mixed.Version {
+		return bank(t, withVariable("noted = 0, \\* @durable"), []string{"if (self = 1 /\\", arms + " if (self = 1 /\\"})
+	}
+	old := with("if (r.body = 1) { noted := noted + r.body; };")
+	next := with("if (r.body = 1) { noted := noted + 2 * r.body; } else if (r.body = 2) { noted := noted + r.body; };")
+	requireVerdict(t, old, next, explore.OK, "")
 }
 
 func TestAHarmlessChangeBeforeAJumpIsPassed(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 // This file says which edits can change each part of an expression's value.
 
 // marks is some edits, by their numbers, for each way in which they have come to a value.
-type marks [3]*big.Int
+type marks [4]*big.Int
 
 const (
 	asValue = iota
@@ -22,7 +22,12 @@ const (
 	// asComputed has no edits, but the numbers of this step's computations. What decides whether
 	// one of those is used must be seen in its part, since a small model may compute what was there before.
 	asComputed
+	// asMade has no edits either, but the numbers of the gauges that the value is made of, and fromState.
+	asMade
 )
+
+// edits gives those that have come in either way.
+func (m marks) edits() *big.Int { return union(m[asValue], m[asCause]) }
 
 // influence has the edits that can change each part of a value, with all that is within it.
 // A part goes by the keys that lead to it, each with a dot behind it. A key is a field's name, a position or one of these.
@@ -126,8 +131,8 @@ func (f influence) within() influence {
 
 // decidedBy adds a condition's edits to each part that f computes, and that another value does not compute alike.
 func (f influence) decidedBy(condition marks, other influence) influence {
-	condition[asComputed] = nil
-	if union(condition[:]...) == noEdits {
+	condition[asComputed], condition[asMade] = nil, nil
+	if condition.edits() == noEdits {
 		return f
 	}
 	decided := influence{}
@@ -139,10 +144,13 @@ func (f influence) decidedBy(condition marks, other influence) influence {
 	return f.and(decided)
 }
 
-// lasting is what a later step has of f.
-func (f influence) lasting() influence {
+// lasting is what a later step has of f. An item of a stored collection no longer counts as made of any gauge.
+func (f influence) lasting(isItem bool) influence {
 	kept := influence{}
 	for part, m := range f {
+		if isItem {
+			m[asMade] = nil
+		}
 		if m[asComputed] = nil; union(m[:]...) != noEdits {
 			kept[part] = m
 		}
@@ -151,10 +159,7 @@ func (f influence) lasting() influence {
 }
 
 // cause is what a condition with this influence does to the statements under it.
-func (f influence) cause() *big.Int {
-	all := f.whole()[""]
-	return union(all[asValue], all[asCause])
-}
+func (f influence) cause() *big.Int { return f.whole()[""].edits() }
 
 // flowing gives the edits whose values go into any part.
 func (f influence) flowing() *big.Int {
@@ -237,13 +242,14 @@ func (t *tracer) of(e *ir.Expr) influence {
 		return t.names[e.Bound]
 	}
 	f := t.onBinders(e)
+	deciding := f.outline().cause()
 	given := t.onOperands(e)
 	t.meet(e, given)
 	switch {
 	case isConditional(e):
 		return t.chosen(e, given)
 	case e.Op == ir.OpApply:
-		return given[0].at(keyOf(e.Args[1])).and(given[1].whole())
+		return t.scaled(given[0].at(keyOf(e.Args[1])).and(given[1].whole()).and(t.gaugeOf(e, given)), given[1].cause())
 	case (e.Op == ir.OpEq || e.Op == ir.OpNe) && slices.ContainsFunc(e.Args, isEmpty):
 		return given[0].and(given[1]).outline()
 	case e.Op == ir.OpPair:
@@ -270,10 +276,15 @@ func (t *tracer) of(e *ir.Expr) influence {
 			f = f.and(carriers[e.Op][i](operand))
 		default:
 			f = f.and(operand.whole())
+			if !isSum(e) {
+				deciding = union(deciding, operand.cause())
+			}
 		}
 	}
-	return f
+	return t.scaled(f.and(t.gaugeOf(e, given)), deciding)
 }
+
+func isSum(e *ir.Expr) bool { return e.Op == ir.OpAdd || e.Op == ir.OpSub }
 
 func isEmpty(e *ir.Expr) bool { return (e.Op == ir.OpTuple || e.Op == ir.OpSet) && len(e.Args) == 0 }
 
@@ -283,6 +294,9 @@ func (t *tracer) onBinders(e *ir.Expr) (f influence) {
 		set := t.of(b.Set)
 		for i, name := range b.Names {
 			t.names[name] = set.item()
+			if b.Set != nil && b.Set.Op == ir.OpRange {
+				t.names[name] = set.item().index()
+			}
 			if b.Tuple {
 				t.names[name] = set.item().at(fmt.Sprint(atPosition, i+1))
 			}
@@ -343,7 +357,7 @@ func (t *tracer) chosen(e *ir.Expr, given []influence) influence {
 	for i, arm := range arms {
 		f = f.and(arm.decidedBy(conditions[""], arms[(i+1)%len(arms)]))
 	}
-	return f
+	return t.scaled(f, conditions.cause())
 }
 
 // call gives the influence on a call. All that a recursive operator or a passed one mentions can change all of its value.
@@ -371,11 +385,11 @@ func (t *tracer) call(e *ir.Expr) influence {
 			t.names[d.Params[i]] = t.names[d.Params[i]].and(operand)
 		}
 	case e.Op == ir.OpLambda:
-		t.onBody(e, t.route, make([]influence, len(d.Params)))
+		f = f.and(t.onBody(e, t.route, slices.Repeat([]influence{ofState}, len(d.Params))).made())
 	default:
 		t.isOpen[d] = true
 		for range mostRounds {
-			t.onBody(e, t.route, given)
+			f = f.and(t.onBody(e, t.route, given).made())
 			for i, param := range d.Params {
 				given[i] = t.names[param]
 			}
@@ -390,8 +404,9 @@ func (t *tracer) onBody(e *ir.Expr, calls route, given []influence) influence {
 	for i, param := range e.Def.Params {
 		t.names[param] = given[i]
 	}
-	outer := t.route
-	defer func() { t.route = outer }()
+	outer, isInLibrary := t.route, t.isInLibrary
+	defer func() { t.route, t.isInLibrary = outer, isInLibrary }()
+	t.isInLibrary = isInLibrary || e.Def.Native != 0
 	t.route = t.goInto(calls, keyAt(calls, e))
 	return t.of(e.Def.Body)
 }

@@ -28,6 +28,10 @@ type tracer struct {
 	sent     []*ir.Var
 	reached  map[target]*big.Int
 
+	gauges      map[station]int  // their numbers
+	scales      map[int]*big.Int // the gauges that each edit selects or scales
+	isInLibrary bool
+
 	computations map[*ir.Expr]int                      // their numbers
 	passed       map[*ir.Bound]func(given []influence) // follows the operator that a parameter stands for
 	isOpen       map[*ir.Def]bool                      // the recursive operators that are being followed
@@ -59,6 +63,7 @@ func (m *merger) claims(sent []*ir.Var) (map[edit][]target, map[route]bool) {
 	t := &tracer{merger: m, names: map[*ir.Bound]influence{}, kept: map[*ir.Var]influence{}, sent: sent, reached: map[target]*big.Int{}}
 	t.arrivals, t.computations, t.outer = map[*ir.Step]*big.Int{}, map[*ir.Expr]int{}, map[route]route{}
 	t.passed, t.isOpen, t.repeats = map[*ir.Bound]func([]influence){}, map[*ir.Def]bool{}, map[branch]*big.Int{}
+	t.gauges, t.scales = map[station]int{}, map[int]*big.Int{}
 	for _, s := range m.starts {
 		if !m.isStoredAtOnce(s) {
 			t.kept[s.variable[1]] = editsIn(s.number)
@@ -81,13 +86,21 @@ func (m *merger) claims(sent []*ir.Var) (map[edit][]target, map[route]bool) {
 	claims := map[edit][]target{}
 	for number, e := range m.edits {
 		claims[e] = []target{{}}
+		if e.isForStrings() {
+			continue
+		}
 		for to, edits := range t.reached {
-			if edits.Bit(number) == 1 && !e.isForStrings() {
+			if edits.Bit(number) == 1 {
 				claims[e] = append(claims[e], to)
 			}
 		}
+		for g, i := range t.gauges {
+			if union(t.scales[number]).Bit(i) == 1 {
+				claims[e] = append(claims[e], target{station: g})
+			}
+		}
 	}
-	return claims, t.leads()
+	return claims, t.leads(claims)
 }
 
 func (t *tracer) step(step *ir.Step) {
@@ -170,7 +183,7 @@ func (t *tracer) block(body []ir.Stmt) {
 			t.assign(s, given)
 			t.passOver([]ir.Stmt{s})
 		case *ir.Read:
-			t.names[s.Into] = given[0].whole()
+			t.names[s.Into] = given[0].whole().and(ofState)
 			if t.yields = s.Into; !s.View.Standard {
 				t.block(s.Model)
 			}
@@ -195,7 +208,7 @@ func (t *tracer) block(body []ir.Stmt) {
 			t.in = in
 		case *ir.For:
 			t.route = outer
-			t.names[s.Name] = given[0].and(given[1])
+			t.names[s.Name] = given[0].and(given[1]).index()
 			t.oneOf(func() {
 				t.causes = append(t.causes, cause{edits: t.names[s.Name].cause()})
 				t.loops++
@@ -221,7 +234,7 @@ func (t *tracer) onStatement(s ir.Stmt, outer route) (given []influence) {
 	}
 	for i, e := range operandsOf(s) {
 		if given = append(given, t.of(*e)); !isLet {
-			t.station(*e, given[i].flowing(), false)
+			t.station(*e, given[i].flowing(), differs)
 		}
 	}
 	return given
@@ -269,7 +282,7 @@ func (t *tracer) conditional(s *ir.If, edits *big.Int) {
 	}, s.Cond)
 	t.oneOf(func() {
 		for i, c := range t.causes {
-			if c.own != nil && same(conjunction(c.holds, holds), known(value.Bool(false))) {
+			if c.own != nil && same(conjunction(c.holds, t.formIn(1, t.undoing(s.Cond, c.own))), known(value.Bool(false))) {
 				t.causes[i] = cause{edits: new(big.Int).AndNot(c.edits, c.own), keepsWay: c.keepsWay}
 			}
 		}
@@ -283,6 +296,14 @@ func (t *tracer) conditional(s *ir.If, edits *big.Int) {
 		t.causes = append(t.causes, c)
 		t.block(s.Else)
 	})
+}
+
+// undoing is e where only some edits can be undone. The others have claims of their own.
+func (t *tracer) undoing(e *ir.Expr, edits *big.Int) *ir.Expr {
+	if number, ok := t.asks[e.Def]; ok && edits.Bit(number) == 0 {
+		return &ir.Expr{Op: ir.OpBool}
+	}
+	return withArgs(e, func(arg *ir.Expr) *ir.Expr { return t.undoing(arg, edits) })
 }
 
 // hasOneExit reports whether each way through s ends in a goto, and all in the same.
@@ -320,7 +341,7 @@ func (t *tracer) conditions(withWaits bool) marks {
 // caused is a value that a statement gives, under the conditions above it.
 func (t *tracer) caused(f influence) influence {
 	conditions := t.conditions(true)
-	return f.decidedBy(conditions, nil).and(influence{"": conditions})
+	return t.scaled(f, conditions.edits()).decidedBy(conditions, nil).and(influence{"": conditions})
 }
 
 func (t *tracer) write(s *ir.Write, message, index influence) {
@@ -331,20 +352,23 @@ func (t *tracer) write(s *ir.Write, message, index influence) {
 		if layout.View(s.View.Macro).Access().Index == layout.InValue {
 			message = message.at("body").and(message.at("to").whole()) // the link holds only the body
 		}
-		t.reach(s.View.Var, t.caused(message.and(index.whole())), false)
+		t.reach(s, s.View.Var, t.caused(message.and(index.whole())), false)
 	}
 }
 
 func (t *tracer) valueOf(v *ir.Var) influence {
 	if f, isAssigned := t.held[v]; isAssigned {
-		return f
+		return f.and(ofState)
 	}
-	return t.kept[v]
+	return t.kept[v].and(ofState)
 }
 
 func (t *tracer) assign(s *ir.Assign, given []influence) {
 	v, before := s.Var, t.valueOf(s.Var)
-	if t.setsNumber(s) {
+	for _, operand := range given {
+		t.scaled(operand, union(t.conditions(true).edits(), influence(nil).placed(s.Path, given[1:]).cause()))
+	}
+	if !t.accumulates(s) && t.isIn(0, t.nameOf(v)) { // a new variable has no old value to differ from
 		given[0] = given[0].and(influence{"": {asValue: t.conditions(false)[asCause]}})
 	}
 	under := func(conditions marks) influence {
@@ -358,32 +382,40 @@ func (t *tracer) assign(s *ir.Assign, given []influence) {
 	isProgress := t.shown[t.nameOf(v)] && !ir.DependsOnlyOn(s.Value)
 	isSent := slices.Contains(t.sent, v)
 	if !isSent {
-		t.kept[v] = t.kept[v].and(under(t.conditions(!isProgress)).lasting())
+		t.kept[v] = t.kept[v].and(under(t.conditions(!isProgress)).lasting(t.isCollection(v)))
 	}
 	if t.shown[t.nameOf(v)] {
-		t.reach(v, f, !isSent)
+		t.reach(s, v, f, !isSent)
+	} else {
+		t.reachBy(s, target{}, t.conditions(true).edits())
 	}
 }
 
-// setsNumber reports whether s may set a rate, which then differs as a value does if an edit decides whether s is run.
-// A stored count that goes up, or any that starts again at 0, is none.
-func (t *tracer) setsNumber(s *ir.Assign) bool {
-	if ir.DependsOnlyOn(s.Value) {
-		v := t.formIn(1, s.Value).value
-		return v.IsInt() && v.Int() != 0
-	}
-	isCount := t.shown[t.nameOf(s.Var)] && slices.Contains(ir.Mentions(s.Value), s.Var)
-	return !isCount && (slices.Contains(arithmetic, s.Value.Op) || s.Value.Op == ir.OpDiv)
+// accumulates reports whether s adds to a stored count, or fills a stored collection. An edit that decides whether it
+// is run changes how far that has come. Any other variable then differs as a value does, since it may be a rate.
+func (t *tracer) accumulates(s *ir.Assign) bool {
+	isCount := isSum(s.Value) && slices.Contains(ir.Mentions(s.Value), s.Var)
+	return isCount && t.shown[t.nameOf(s.Var)] || t.isCollection(s.Var)
+}
+
+// isCollection reports whether v is stored, and starts empty.
+func (t *tracer) isCollection(v *ir.Var) bool {
+	return t.shown[t.nameOf(v)] && initial(v) != nil && isEmpty(initial(v))
 }
 
 // reach makes a target of each part. Positions count only if v is the value itself, and not a resource that holds it somewhere.
-func (t *tracer) reach(v *ir.Var, f influence, isValue bool) {
-	for part, m := range f.lasting() {
+func (t *tracer) reach(s ir.Stmt, v *ir.Var, f influence, isValue bool) {
+	conditions := t.conditions(true).edits()
+	for part, m := range f {
+		if m.edits() == noEdits {
+			continue
+		}
 		keys := strings.Split(strings.TrimSuffix(part, "."), ".")
 		isPosition := func(key string) bool { return strings.HasPrefix(key, atPosition) }
 		hasPlaces := isValue && slices.ContainsFunc(keys, isPosition)
 		keys = slices.DeleteFunc(keys, func(key string) bool { return key == fieldNames || !hasPlaces && (key == anyKey || isPosition(key)) })
 		to := target{variable: t.nameOf(v), field: strings.Join(keys, ".")}
-		t.reached[to] = union(t.reached[to], union(m[:]...))
+		t.reached[to] = union(t.reached[to], m.edits())
+		t.reachBy(s, to, new(big.Int).And(m.edits(), conditions))
 	}
 }

@@ -1,6 +1,7 @@
 package mixed
 
 import (
+	"maps"
 	"math/big"
 	"path/filepath"
 	"slices"
@@ -16,11 +17,23 @@ import (
 
 // station is an expression into which an edit flows, and which is an operand of a statement, or beside another such.
 type station struct {
-	key route
-	pos diag.Pos
-	// isForEach says that it gives an item for each key or round. Each must be seen to differ, as those of a tuple must.
-	isForEach bool
+	key    route
+	pos    diag.Pos
+	demand demand
 }
+
+// demand is what the searches must see at a station.
+type demand int
+
+const (
+	differs        demand = iota // the edit gives it another value
+	differsForEach               // it does so for each key or round, as it must for each item of a tuple
+	varies                       // it is a gauge, and has two values
+	variesForEach                // it has them for each key or round
+	isDecided                    // it is a statement, and the edit decides whether that is run
+)
+
+func (d demand) isOfGauge() bool { return d == varies || d == variesForEach }
 
 // route is a digest of a place in the code, and of the step, the macros and the calls that lead to it.
 // It is the same in the deployed design and in its models.
@@ -66,22 +79,37 @@ func (t *tracer) meet(e *ir.Expr, given []influence) {
 	}
 	for i, f := range given {
 		if twice != noEdits && !t.isRunningTotal(e, e.Args[i]) {
-			t.station(e.Args[i], new(big.Int).And(twice, f.flowing()), false)
+			t.station(e.Args[i], new(big.Int).And(twice, f.flowing()), differs)
 		}
 	}
 }
 
-// forEach makes a station of what gives an item for each key or round. An arm of a conditional is that for its own keys.
+// forEach makes a station of what gives an item for each key or round. An arm of a conditional is that for its own keys,
+// and so is each term or part. An item that is only copied must be seen to differ where it is made.
 func (t *tracer) forEach(e *ir.Expr) {
-	if !isConditional(e) {
-		t.station(e, t.of(e).flowing(), true)
-		return
-	}
-	for i, arg := range e.Args {
-		if i%2 == 1 || i == len(e.Args)-1 {
-			t.forEach(arg)
+	switch {
+	case isConditional(e) || isSum(e) || e.Op == ir.OpRecord || e.Op == ir.OpTuple:
+		for i, arg := range e.Args {
+			if !isConditional(e) || i%2 == 1 || i == len(e.Args)-1 {
+				t.forEach(arg)
+			}
 		}
+	case e.Op == ir.OpApply:
+		t.station(e, t.ofKeys(e), differsForEach)
+	default:
+		t.station(e, t.of(e).flowing(), differsForEach)
 	}
+}
+
+// ofKeys gives the edits that flow into the keys by which e selects an item.
+func (t *tracer) ofKeys(e *ir.Expr) *big.Int {
+	switch e.Op {
+	case ir.OpApply:
+		return union(t.ofKeys(e.Args[0]), t.of(e.Args[1]).flowing())
+	case ir.OpVar, ir.OpOwn:
+		return noEdits
+	}
+	return t.of(e).flowing()
 }
 
 // isRunningTotal reports whether an operand is only what a statement adds to. That hides nothing, and differs only in a second run.
@@ -89,25 +117,29 @@ func (t *tracer) isRunningTotal(sum, operand *ir.Expr) bool {
 	for operand.Op == ir.OpApply {
 		operand = operand.Args[0]
 	}
-	return (sum.Op == ir.OpAdd || sum.Op == ir.OpSub) && operand.Var != nil && operand.Var == t.assigned
+	return isSum(sum) && operand.Var != nil && operand.Var == t.assigned
 }
 
 // station makes e one for some edits. Code that only the old version has is not run in later steps, and so has none.
-func (t *tracer) station(e *ir.Expr, edits *big.Int, isForEach bool) {
+func (t *tracer) station(e *ir.Expr, edits *big.Int, d demand) {
 	if edits.Sign() == 0 || e.Pos.Line == 0 || t.old.isCopy[e] || slices.Contains(unwatchable, e.Op) {
 		return
 	}
-	to := target{station: station{t.goInto(t.route, keyAt(t.route, e)), use{}.at(e.Pos).Pos, isForEach}}
+	to := target{station: t.stationAt(e, d)}
 	t.reached[to] = union(t.reached[to], edits)
+}
+
+func (t *tracer) stationAt(e *ir.Expr, d demand) station {
+	return station{t.goInto(t.route, keyAt(t.route, e)), use{}.at(e.Pos).Pos, d}
 }
 
 // unwatchable are the operators whose values are not built.
 var unwatchable = []ir.Op{ir.OpLambda, ir.OpRange, ir.OpPowerSet, ir.OpFuncSet, ir.OpSeqSet, ir.OpRecordSet, ir.OpProduct}
 
 // leads gives the routes on the way to any station.
-func (t *tracer) leads() map[route]bool {
+func (t *tracer) leads(claims map[edit][]target) map[route]bool {
 	leads := map[route]bool{}
-	for to := range t.reached {
+	for _, to := range slices.Concat(slices.Collect(maps.Values(claims))...) {
 		for r := t.outer[to.station.key]; r != 0 && !leads[r]; r = t.outer[r] {
 			leads[r] = true
 		}
@@ -143,16 +175,22 @@ type round struct {
 // stationer copies the code that leads to the stations, so that each call on the way has a definition of its own.
 type stationer struct {
 	*witness
-	isWanted map[route]bool
+	isWanted map[watch]bool
 	lets     map[*ir.Def]*ir.Expr // by each of its definitions, the last copy of a LET
+}
+
+// watch is a station without its position.
+type watch struct {
+	key    route
+	demand demand
 }
 
 // watchStations makes the merged program report its values at the stations in which an edit is still to be seen.
 func (w *witness) watchStations() {
-	s := stationer{w, map[route]bool{}, map[*ir.Def]*ir.Expr{}}
+	s := stationer{w, map[watch]bool{}, map[*ir.Def]*ir.Expr{}}
 	for _, e := range w.edits {
 		for _, t := range w.verdicts.lacks(e) {
-			s.isWanted[t.station.key] = true
+			s.isWanted[watch{t.station.key, t.station.demand}] = true
 		}
 	}
 	for _, p := range w.design.Processes {
@@ -163,10 +201,17 @@ func (w *witness) watchStations() {
 }
 
 func (w stationer) block(body []ir.Stmt, outer route) []ir.Stmt {
+	sites := w.sitesOf(body, outer)
 	return ir.Rewrite(body, func(s ir.Stmt) []ir.Stmt {
 		at := outer.to(s)
+		var noted []ir.Stmt
+		for _, site := range sites[w.lineOf(1, s)] {
+			if site == at || !w.isNewEffect(s) {
+				noted = append(noted, w.noteRun(site))
+			}
+		}
 		if !w.verdicts.leads[at] {
-			return []ir.Stmt{s}
+			return append(noted, s)
 		}
 		switch s := s.(type) {
 		case *ir.Read:
@@ -174,7 +219,7 @@ func (w stationer) block(body []ir.Stmt, outer route) []ir.Stmt {
 		case *ir.Write:
 			s.Model = w.block(s.Model, at)
 		}
-		return []ir.Stmt{withOperands(s, func(_ int, e *ir.Expr) *ir.Expr { return w.expr(e, at, nil) })}
+		return append(noted, withOperands(s, func(_ int, e *ir.Expr) *ir.Expr { return w.expr(e, at, nil) }))
 	})
 }
 
@@ -208,12 +253,20 @@ func (w stationer) expr(e *ir.Expr, at route, open map[*ir.Def]*ir.Def) *ir.Expr
 			let.Defs = append(slices.Clip(let.Defs), copied.Def)
 		}
 	}
-	if !w.isWanted[key] || w.old.isCopy[e] {
-		return copied
+	if w.isWanted[watch{key, varies}] || w.isWanted[watch{key, variesForEach}] {
+		copied = w.noting(copied, key, &w.gauged)
 	}
+	if (w.isWanted[watch{key, differs}] || w.isWanted[watch{key, differsForEach}]) && !w.old.isCopy[e] {
+		copied = w.noting(copied, key, &w.passed)
+	}
+	return copied
+}
+
+// noting is e, which now adds each of its values to some passages.
+func (w stationer) noting(e *ir.Expr, key route, in *passages) *ir.Expr {
 	pass := func(given value.Value) value.Value {
-		w.passed[key] = append(w.passed[key], given.Items()[0].Digest())
+		(*in)[key] = append((*in)[key], given.Items()[0].Digest())
 		return given.Items()[0]
 	}
-	return fault.Native("Pass", pass, operation(ir.OpTuple, copied, &ir.Expr{Op: ir.OpVar, Var: w.clock}))
+	return fault.Native("Pass", pass, operation(ir.OpTuple, e, &ir.Expr{Op: ir.OpVar, Var: w.clock}))
 }

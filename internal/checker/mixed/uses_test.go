@@ -26,6 +26,15 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 	tuple := func(statement string) []string {
 		return append(withVariable("books = <<0, 0>>, \\* @durable"), "balance[1] = balance[2]", "books[1][2] = books[2][2]", charge, statement)
 	}
+	const twoKeys = "books := [k \\in 1..2 |-> IF k = 1 THEN 1 ELSE books[k] + 1" + part + "];"
+	setRate := func(mark, to, fee string) []string {
+		return append(withVariable("rate = 1, "+mark), "balance[1] = balance[2]", `balance[1] \div 4 = balance[2] \div 4`,
+			charge, "if (Rate > 0) { rate := "+to+"; }; balance := "+fee+";")
+	}
+	copied := func(mark string) []string {
+		steps := "due := 1" + strings.ReplaceAll(part, "applied", "applied + 1") + ";\n pay: if (Rate > 0) { books := Append(<<1>>, due); }; applied := 1 + applied;"
+		return append(tuple(steps), "applied := applied + 1;", "", "applied = 0,", "due = 0, "+mark+"\n applied = 0,")
+	}
 	flag := func(mark string) []string {
 		return append(withVariable("isDear = FALSE, "+mark+"\n shown = 0, \\* @durable"),
 			"applied := applied + 1;", "if (Rate > 0) { isDear := TRUE; };\n pay: applied := applied + 1;",
@@ -96,6 +105,36 @@ func TestWhatIsSeenOfAnEditDoesNotHideTheRest(t *testing.T) {
 		"a rate that a condition sets": {
 			both: append(withVariable("rate = 1,"), "balance[1] = balance[2]", `balance[1] \div 4 = balance[2] \div 4`,
 				charge, "if (Rate > 0) { rate := 2; }; balance := rate + 4 * rate"+part+";"),
+			old: rate, next: raised,
+		},
+		"a rate that a condition sets to 0": {both: setRate("", "0", "rate + 4 * rate"+part), old: rate, next: raised},
+		"a stored rate that goes up":        {both: setRate("\\* @durable", "rate + 1", "rate + 4 * rate"+part), old: rate, next: raised},
+		"a rate of two terms":               {both: setRate("", "0", "rate * (1 + 4"+part+")"), old: rate, next: raised},
+		"one flag for two assignments": {
+			both: append(withVariable("isDear = (Rate > 0),"), "applied[1] = applied[2]", "applied[1] = applied[2] /\\ applied[1] > 0",
+				"log := m;", "log := m; if (isDear /\\ applied = 0) { balance := 9; };",
+				charge, "if (isDear) { balance := log[applied]; } else { balance := log[applied] % Cardinality({0, 1, 2, 3}); };", "Sequences,", "Sequences, FiniteSets,"),
+			old: rate, next: raised,
+		},
+		"one condition for two keys": {both: tuple("if (Rate > 0) { " + twoKeys + " };"), old: rate, next: raised},
+		"one condition for two keys of one formula": {
+			both: tuple("if (Rate > 0) { books := [k \\in 1..2 |-> " +
+				"(log[applied] - k + 1) * (log[applied] - 2 * k + 2) * (log[applied] - 3 * k + 3) * log[applied]]; };"), old: rate, next: raised,
+		},
+		"one wait for two keys": {both: tuple("either { await Rate > 0; " + twoKeys + " } or { await Rate = 0; };"), old: rate, next: raised},
+		"one condition for two appended items": {
+			both: tuple("if (Rate > 0) { books := Append(<<1>>, books[2] + 1" + part + "); };"), old: rate, next: raised,
+		},
+		"one condition for an earlier step's fee": {both: copied(""), old: rate, next: raised},
+		"one condition for a stored fee":          {both: copied("\\* @durable"), old: rate, next: raised},
+		"a new statement for two keys":            {old: tuple("balance := 1;"), next: tuple("balance := 1; " + twoKeys)},
+		"a statement for two keys that goes":      {old: tuple("balance := 1; " + twoKeys), next: tuple("balance := 1;")},
+		"a new loop": {
+			old: tuple("balance := 1;"), next: tuple("balance := 1; for (k \\in 1..2) { books[k] := <<1, 1" + part + ">>[k]; };"),
+		},
+		"one filter for two members": {
+			both: append(withVariable("fees = {}, \\* @durable"), "balance[1] = balance[2]", "fees[1] \\ {0} = fees[2] \\ {0}",
+				charge, "fees := {x \\in {0, 1"+part+"} : Rate > 0};"),
 			old: rate, next: raised,
 		},
 		"one condition for two items": {both: tuple("if (Rate > 0) { books := <<1, books[2] + 1" + part + ">>; };"), old: rate, next: raised},

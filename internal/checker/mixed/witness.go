@@ -43,6 +43,12 @@ type witness struct {
 	undo   int          // the number of an edit, undoAll or undoNone
 	asked  map[int]bool // the edits that a step has come to
 	passed passages     // of the step that is being taken
+
+	gauged    passages // of that step too
+	readings  map[reading]readings
+	hasVaried map[watch]bool // the gauges that have varied
+	isUnsaid  bool           // some of those are still to be reported
+	trail     *ir.Var        // lists the watched statements that a step has run
 }
 
 const undoNone, undoAll = -1, -2
@@ -77,6 +83,10 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 	}
 	w.isResource = map[*ir.Var]bool{w.design.PC: true}
 	w.inVain, w.rounds = map[edit]int{}, map[round]bool{}
+	w.readings, w.hasVaried = map[reading]readings{}, map[watch]bool{}
+	w.trail = &ir.Var{Name: "statements run", Index: len(w.design.Vars)}
+	w.design.Vars = append(w.design.Vars, w.trail)
+	w.isResource[w.trail] = true
 	w.watchStations()
 	machine := eval.New(w.design).Machine()
 	for _, p := range w.design.Processes {
@@ -194,6 +204,7 @@ func (w *witness) see(variables value.Value) value.Value {
 		for _, m := range w.moves {
 			w.try(m, variables.Items(), wanted)
 		}
+		w.reportGauges(wanted)
 	}
 	return value.True
 }
@@ -273,8 +284,8 @@ func (w *witness) weigh(number int, m move, now, without, old *successors) {
 	if w.hasEnoughNodes || isLocal(now, without) {
 		for _, t := range w.wanted(number) {
 			isElsewhere := t.station != station{} && old.passed[t.station.key] == nil // for another edit
-			if w.differIn(t, now, without) && (isElsewhere || w.differIn(t, now, old)) {
-				if c := (claim{w.edits[number], t}); !t.station.isForEach || w.isEachSeen(c, now.passed, without.passed) {
+			if !t.station.demand.isOfGauge() && w.differIn(t, now, without) && (isElsewhere || w.differIn(t, now, old)) {
+				if c := (claim{w.edits[number], t}); t.station.demand != differsForEach || w.isEachSeen(c, now.passed, without.passed) {
 					w.report(c)
 				}
 			}
@@ -341,28 +352,33 @@ func isLocal(now, without *successors) bool {
 
 // differIn reports whether two moves can leave different things in a target. One that fails leaves nothing to compare.
 func (w *witness) differIn(t target, a, b *successors) bool {
-	if t.station != (station{}) {
+	switch {
+	case t.station.demand == isDecided:
+		return w.isDecidedIn(t, a, b)
+	case t.station != station{}:
 		return a.passed.differ(b.passed, t.station.key)
-	} else if t == (target{}) || a.hasFailed != b.hasFailed || a.shown == b.shown {
+	case t == target{} || a.hasFailed != b.hasFailed || a.shown == b.shown:
 		return a.shown != b.shown
 	}
+	return !maps.Equal(w.changesOf(t, a.all), w.changesOf(t, b.all))
+}
+
+// changesOf gives digests of what some successors leave in a target, if that is not what it held before.
+func (w *witness) changesOf(t target, all []successor) map[uint64]bool {
 	v, path := w.variables[t.variable], t.field
 	if v != nil && v.PerSelf && strings.Contains(path, atPosition) {
 		path = anyKey + "." + path
 	}
-	changes := func(moved *successors) map[uint64]bool {
-		digests := map[uint64]bool{}
-		for _, s := range moved.all {
-			if v == nil || s.from == nil {
-				continue
-			}
-			if digest := digestOf(s.state[v.Index], path); digest != digestOf(s.from[v.Index], path) {
-				digests[digest] = true
-			}
+	digests := map[uint64]bool{}
+	for _, s := range all {
+		if v == nil || s.from == nil {
+			continue
 		}
-		return digests
+		if digest := digestOf(s.state[v.Index], path); digest != digestOf(s.from[v.Index], path) {
+			digests[digest] = true
+		}
 	}
-	return !maps.Equal(changes(a), changes(b))
+	return digests
 }
 
 // digestOf is one of all that v has at a path of keys, or of v itself without a path. A field is sought through any collections.
@@ -426,7 +442,8 @@ func (s *successors) find(shown uint64) *successor {
 
 func (w *witness) take(m move, state eval.State, undo int) *successors {
 	w.undo = undo
-	w.passed = passages{}
+	w.passed, w.gauged = passages{}, passages{}
+	defer w.readGauges()
 	taken := &successors{passed: w.passed}
 	add := func(s successor) {
 		if taken.find(s.shown) == nil && s.shown != 0 { // to do nothing is always possible
