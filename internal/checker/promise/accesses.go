@@ -80,7 +80,7 @@ func (l *link) findIn(body []ir.Stmt, by access, placed *layout.Layout) {
 		isKnown := func(other access) bool {
 			return other.view == view && other.node == by.node && value.Equal(other.key, by.key)
 		}
-		if _, isRead := s.(*ir.Read); isRead && (how.Read == layout.Input || l.Kind == layout.KindDetector) && !slices.ContainsFunc(l.reads, isKnown) {
+		if _, isRead := s.(*ir.Read); isRead && (how.Read == layout.Input || !l.Kind.IsLink()) && !slices.ContainsFunc(l.reads, isKnown) {
 			l.reads = append(l.reads, by)
 		} else if !isRead && how.Write > layout.Local && !slices.ContainsFunc(l.writes, isKnown) {
 			l.writes = append(l.writes, by)

@@ -1,7 +1,8 @@
-// Package promise finds where a design's own macros on a link or a detector promise more than the real one gives.
+// Package promise finds where a design's own macros on a resource promise more than the real one gives.
 //
 // A macro can keep its variable in any shape, so it is judged by running it: two messages are written, and
-// the read macro must be able to give them as a real link could. A detector must be able to suspect a live node.
+// the read macro must be able to give them as a real link could. A detector must be able to suspect a live node,
+// a timer to expire or not, a clock to start at 0, and nonces to come in any order.
 package promise
 
 import (
@@ -29,6 +30,9 @@ var (
 	second = value.Model("second")
 )
 
+// answering has the kinds other than links whose macros are judged.
+var answering = []layout.Kind{layout.KindDetector, layout.KindTimer, layout.KindClock, layout.KindNonce}
+
 // link is one resource whose macros are being judged.
 type link struct {
 	*layout.Resource
@@ -42,7 +46,7 @@ type link struct {
 func Find(d *ir.Design, placed *layout.Layout, liveness bool) (all []Promise) {
 	machine := eval.New(d).Machine()
 	for _, r := range placed.Resources {
-		if !r.Kind.IsLink() && r.Kind != layout.KindDetector {
+		if !r.Kind.IsLink() && !slices.Contains(answering, r.Kind) {
 			continue
 		}
 		l := &link{Resource: r, machine: machine}
@@ -53,10 +57,13 @@ func Find(d *ir.Design, placed *layout.Layout, liveness bool) (all []Promise) {
 			continue
 		}
 		l.initial = value.Keep(initial)
-		if r.Kind.IsLink() {
+		switch {
+		case r.Kind.IsLink():
 			all = append(all, l.promises(liveness)...)
-		} else {
+		case r.Kind == layout.KindDetector:
 			all = append(all, l.accuracy()...)
+		default:
+			all = append(all, l.answers()...)
 		}
 	}
 	return all
@@ -105,6 +112,10 @@ func (l *link) promises(liveness bool) (all []Promise) {
 		read := l.reads[i]
 		senders := slices.DeleteFunc(slices.Clone(l.writes), func(a access) bool { return !a.mayReach(key) })
 		for _, a := range senders {
+			if !l.carries(key, a, read) {
+				add(read, "changed messages", "changes a message or looks into it", "let the macro keep messages as they are, and the steps do the rest")
+				continue
+			}
 			b := slices.IndexFunc(senders, func(b access) bool { return b.node != a.node })
 			if b >= 0 && !l.overtakes(key, a, senders[b], read) {
 				add(read, "order of senders", "keeps one order across all senders", "let the macro keep a queue for each sender")
@@ -129,6 +140,11 @@ func (l *link) keys() (keys []value.Value) {
 		keys = append(keys, l.initial.Key(i))
 	}
 	return keys
+}
+
+// carries reports whether a message can be read just as a sent it, whatever is in it.
+func (l *link) carries(key value.Value, a, read access) bool {
+	return len(l.read(l.write([]value.Value{l.initial}, a, key, first), read, key, first)) > 0
 }
 
 // overtakes reports whether a message that b sends can be read before one that a sent earlier.

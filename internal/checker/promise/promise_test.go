@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"instep/internal/checker/promise"
@@ -32,6 +33,18 @@ EXTENDS Integers, Sequences, Instep
     mapping macro Set {
         read { with (m \in $variable) { $variable := $variable \ {m}; yield m; } }
         write { yield $variable \cup {$value}; }
+    }
+    mapping macro Stamped {
+        read { await $variable # <<>>; with (m = Head($variable)) { $variable := Tail($variable); yield m; } }
+        write { yield Append($variable, [$value EXCEPT !.from = self]); }
+    }
+    mapping macro Wrapped {
+        read { await $variable # <<>>; with (m = Head($variable)) { $variable := Tail($variable); yield <<m, self>>; } }
+        write { yield Append($variable, $value); }
+    }
+    mapping macro Enveloped {
+        read { await $variable # <<>>; with (m = Head($variable)) { $variable := Tail($variable); yield m[1]; } }
+        write { yield Append($variable, <<$value, self>>); }
     }
     archetype Node(ref net[_]) variable m = 0; { say: %s; hear: m := net[self]; }
     variable mail = [p \in 1..3 |-> %s];
@@ -62,6 +75,10 @@ func TestAMacroMayPromiseNoMoreThanItsLink(t *testing.T) {
 		{"Sieve", "<<>>", "link", toNext, true, nil},
 		{"Sieve", "<<>>", "link", toAny, true, []string{order}},
 		{"Set", "{}", "reliable-link", toAny, false, []string{"equal messages on mail"}},
+		{"Stamped", "<<>>", "reliable-link", toNext, false, []string{"changed messages on mail"}},
+		{"Stamped", "<<>>", "link", toAny, false, []string{"changed messages on mail"}},
+		{"Wrapped", "<<>>", "reliable-link", toNext, false, []string{"changed messages on mail"}},
+		{"Enveloped", "<<>>", "reliable-link", toNext, false, nil},
 		{"ReliableLink", "<<>>", "reliable-link", toAny, true, nil},
 	} {
 		got := promises(t, fmt.Sprintf(module, c.send, c.empty, c.macro), "mail", c.kind, c.liveness)
@@ -97,6 +114,39 @@ func TestADetectorMustBeAbleToSuspectALiveNode(t *testing.T) {
 		got := promises(t, fmt.Sprintf(watching, c.initial, c.mapping), "dead", "detector", false)
 		if slices.Contains(got, "false suspicion on dead") != c.isPerfect {
 			t.Errorf("%+v: the promises are %q", c, got)
+		}
+	}
+}
+
+const asking = `---- MODULE M ----
+EXTENDS Integers, Instep
+(* --mpcal M {
+    mapping macro Own { read { %s } write { yield $variable; } }
+    archetype Node(ref source%s) variable got = 0; { ask: got := source%s; }
+    variable x = %s;
+    process (N \in 1..2) == instance Node(ref x%[2]s) mapping @1%[2]s via Own;
+} *)
+====`
+
+func TestTimersClocksAndNoncesPromiseNoMoreThanRealOnes(t *testing.T) {
+	const coin = `either { yield TRUE; } or { yield FALSE; }`
+	for _, c := range []struct{ kind, read, initial, want string }{
+		{"timer", coin, "0", ""},
+		{"timer", `either { await $variable > 0; yield TRUE; } or { yield FALSE; }`, "0", "early expiry on x"},
+		{"timer", `yield TRUE;`, "0", "late expiry on x"},
+		{"ticker", `yield TRUE;`, "0", ""},
+		{"clock", `with (t \in $variable..9) { $variable := t; yield t; }`, "0", ""},
+		{"clock", `with (t \in $variable..9) { $variable := t; yield t; }`, "5", "time 0 on x"},
+		{"nonce", `$variable := $variable + 1; yield $variable;`, "0", "order of nonces on x"},
+		{"nonce", `with (n \in (1..3) \ $variable) { $variable := $variable \cup {n}; yield n; }`, "{}", ""},
+	} {
+		for _, text := range []string{
+			fmt.Sprintf(asking, c.read, "", "", c.initial),
+			fmt.Sprintf(asking, c.read, "[_]", "[self]", `[n \in 1..2 |-> `+c.initial+"]"),
+		} {
+			if got := strings.Join(promises(t, text, "x", c.kind, false), ", "); got != c.want {
+				t.Errorf("the promises are %q, and not %q, in\n%s", got, c.want, text)
+			}
 		}
 	}
 }

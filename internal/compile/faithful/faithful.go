@@ -31,6 +31,7 @@ func (c Compiled) Check() error {
 	errs = append(errs, c.separateNonces()...)
 	errs = append(errs, c.separateWitnesses()...)
 	errs = append(errs, c.initialMessages(c.Design)...)
+	errs = append(errs, c.initialEnds(c.Design)...)
 	return errs.Distinct().Err()
 }
 
@@ -40,6 +41,7 @@ func (c Compiled) CheckModel(model *ir.Design) (notes []Note, err error) {
 	notes, errs := c.overrides(model)
 	errs = append(errs, c.leftOutProcesses(model.Model.ChecksLiveness())...)
 	errs = append(errs, c.initialMessages(model)...)
+	errs = append(errs, c.initialEnds(model)...)
 	return notes, errs.Err()
 }
 

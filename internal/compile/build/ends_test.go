@@ -1,0 +1,21 @@
+package build
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAResourceStartsAsARealOneDoes(t *testing.T) {
+	for want, edits := range map[string][]string{
+		"clocks starts with 1, but a real clock starts with 0": {"Clocks({1})", `[i \in {1} |-> 1]`},
+		"clocks starts with 2, but":                            {"Clocks({1})", `[i \in {1} |-> 5 - Size]`},
+		"a real port starts with":                              {"Ports({1})", `[i \in {1} |-> PortSend(NewPort, 7, 1, 0)]`},
+		"a real boot starts with": {"ref clock[_])", "ref clock[_], ref boot[_])", "ref clocks[_])", "ref clocks[_], ref boots[_])",
+			"via Clock;", "via Clock mapping @3[_] via Boot;", "got = <<>>,", `got = <<>>, boots = [i \in {1} |-> [state |-> "intact", armed |-> TRUE]],`},
+	} {
+		if _, err := Source(t.Context(), Options{Project: variant(t, edits...)}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
