@@ -7,14 +7,14 @@
 
 **Cause.** The judge required a hard case for each split, and nothing of the code around it.
 
-**Fix.** `coverage.Ways` probes the compared models. A pass needs each compiled branch, the deployed value of each constant condition, and each alternative in a
-condition that leads to a split. Only comparisons that reached a hard case count. Branch coverage alone would have passed `Fast \/ ...` and the second design.
+**Fix.** `coverage.ProbeWays` probes the compared models. A pass needs each compiled branch, the deployed value of each constant condition, and [each outcome of a
+condition](bug-split-misses-an-alternative-outside-an-if.md). Only comparisons that reached a hard case count. Branch coverage alone would have passed `Fast \/ ...` and the second design.
 
 **Test.** `TestCodeThatNoComparisonRanDoesNotPass`. Both of the tester's designs now exit with 3, and name the place.
 
 **The store.** Its three comparisons left out 160 ways, and about 95 behind those, so it first had a waiver of all branches. That waiver no longer exists.
 Seven more configurations run *tours*: short scripts of one feature each, in which a crash ends the script and leads to an election and a read. So the states grow with the script's length, not with its square.
-They run all but three ways, and [refused the store twice](bug-unknown-shows-an-unflushed-write.md).
+They run all but three branches, and [refused the store twice](bug-unknown-shows-an-unflushed-write.md).
 
 A waiver names one way and a digest of its code, and a waiver for the checks no longer counts. `TestAWaiverLapsesWhenItsCodeChanges` and
 `TestUnsafeSplitsOfTheStoresOtherBranchesAreRefused` show both halves.

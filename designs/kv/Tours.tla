@@ -7,10 +7,11 @@ EXTENDS Plots, Group
 
 (* A stop is a scene with more to say. These are its defaults. *)
 TourStop(fields) == fields @@ [
-    apart |-> IF Replicas = 1 THEN {} ELSE {Replicas},
+    apart |-> IF Replicas <= 2 THEN {} ELSE {Replicas},
     asked |-> 0,                       \* whichever node serves
     exposed |-> {1, 2},                \* the nodes that may crash,
     after |-> << <<>>, <<"read">> >>,  \* and what the clients then ask
+    missing |-> {},                    \* the nodes whose waiting messages are then lost
     pipeline |-> 1, hangUps |-> FALSE, sweeps |-> 0, orders |-> <<>>,
     suspects |-> {}, spares |-> {},
     patience |-> 0, pressures |-> 0, shortages |-> 0, rests |-> 0, overlaps |-> 0] @@ Interlude({}, {}, 0)
@@ -37,8 +38,8 @@ Tour(first, last) == Prepared(<<Electing(1)>> \o first, last)
 TourOfAll(first, last) == Prepared(<<Parted({}, Electing(1))>> \o first, last)
 
 TourEnding(stop, crashed) ==
-    LET gone == IF Replicas = 1 THEN {} ELSE {IF crashed = 1 THEN 2 ELSE 1}
-    IN [apart |-> gone, runs |-> Node \ gone, asks |-> stop.after] @@ Electing(crashed)
+    LET gone == IF Replicas <= 2 THEN {} ELSE {IF crashed = 1 THEN 2 ELSE 1}
+    IN [apart |-> gone, runs |-> Node \ gone, asks |-> stop.after, deaf |-> stop.missing] @@ Electing(crashed)
 
 (********************************** One node *********************************)
 
@@ -47,16 +48,20 @@ CommandTours == {Tour(<<Asking(<<"begin">>)>>, <<Asking(<<kind>>)>>) : kind \in 
 IdTours == {
     Tour(<<>>, <<Retrying(Asking(<<"set once", "reuse", "once", "once", "once">>))>>),
     Tour(<<Asking(<<"once", "once">>)>>, <<Retrying(Pressed(OneBeat))>>),
+    Tour(<<Asking(<<"once">>)>>, <<Retrying(Pressed(Asking(<<"retry", "once">>)))>>),
+    Tour(<<>>, <<Piping(<<"incr", "stray pay">>)>>),
     Tour(<<>>, <<[after |-> << <<"read">>, <<>> >>] @@ AskingBoth(<<"pay">>, <<"stray pay">>)>>)}
 
 RestoreTours == {Tour(<<>>, <<Asking(kinds)>>) : kinds \in {
     <<"claim", "restore", "restore">>,
     <<"claim", "set", "set once", "state", "hold", "page", "finish", "late once", "page">>,
     <<"set", "late once", "claim">>,
+    <<"claim", "large load", "large load", "stray pay", "finish", "stray pay", "late stray">>,
     <<"pay", "del", "claim", "finish">>}}
 
 BackupTours == {
     Tour(<<Asking(<<"fill">>)>>, <<[sweeps |-> 1] @@ Asking(<<"each op">>)>>),
+    Tour(<<Asking(<<"fill">>)>>, <<[sweeps |-> 1] @@ Asking(<<"set", "set">>)>>),
     Tour(<<>>, <<Asking(<<"release">>), Piping(<<"hold", "hold", "get">>)>>),
     Tour(<<>>, <<[pipeline |-> 2] @@ AskingBoth(<<"hold", "page">>, <<"release">>)>>),
     Tour(<<>>, <<Piping(<<"hold", "large", "set">>)>>)}
@@ -64,6 +69,7 @@ BackupTours == {
 PipelineTours == {Tour(<<>>, stops) : stops \in {
     <<Piping(<<"set", "set", "incr">>)>>,
     <<Piping(<<"incr", "get", "incr">>)>>,
+    <<Piping(<<"large", "incr", "incr">>)>>,
     <<Piping(<<"large", "get">>), Piping(<<"incr", "get">>)>>,
     <<Patiently([hangUps |-> TRUE] @@ Asking(<<"get">>))>>,
     <<Patiently(Piping(<<"get", "incr", "get">>))>>,
@@ -108,6 +114,26 @@ ReadTours == {
 
 GroupTours == FailoverTours \cup LeaderTours \cup ReadTours
 
+(* In a group of two, every majority has the leader. So "outcome unknown" shows a write that only a crash can undo. *)
+Alone(stop) == Parted({2}, stop)
+Rested == <<OneBeat, OneBeat, [rests |-> 1] @@ OneBeat>>
+Moving == OrderTo(1, "move", 2)
+PairTours == {
+    Tour(<<>>, <<[missing |-> {2}] @@ Alone(Patiently(Asking(<<"incr">>)))>>),
+    Tour(<<>>, <<Asking(<<"two keys", "get">>)>>),
+    Prepared(<<>>, <<[asked |-> 1, runs |-> {1}, elections |-> 1, exposed |-> {1}] @@ Piping(<<"get", "get", "set">>)>>),
+    Tour(<<[beats |-> 2] @@ Asking(<<"incr">>)>>, <<>>),
+    Tour(<<Alone(Asking(<<"incr">>)), Alone(AskingBoth(<<>>, <<"incr">>)), Alone(OneBeat), OneBeat>>, <<>>),
+    Tour(<<Pressed(Pausing), OneBeat, Alone(OneBeat), Alone(OneBeat)>>, <<>>),
+    Tour(<<Alone(OneBeat), Alone(Draining)>>, <<Alone(OneBeat)>>),
+    Tour(<<Asking(<<"once">>)>> \o Rested, <<Pressed(OneBeat)>>),
+    Tour(Rested, <<Asking(<<"get">>)>>),
+    Tour(Rested, <<Draining>>),
+    Tour(Rested, <<Ordering(<<Moving, Moving>>)>>),
+    Tour(<<>>, <<Ordering(<<OrderTo(2, "move", 1), OrderTo(1, "no such order", 0)>>)>>),
+    Tour(<<Asking(<<"fill">>), [sweeps |-> 1] @@ Ordering(<<Moving>>)>>, <<>>),
+    Tour(<<Asking(<<"fill">>), Ordering(<<OrderTo(1, "sick", 1)>>), [sweeps |-> 1] @@ Ordering(<<Moving>>)>>, <<>>)}
+
 (* A majority of more than two. *)
 WideTours == {Tour(<<>>, <<Asking(<<"incr", "get">>)>>)}
 
@@ -126,6 +152,10 @@ GoingOn == <<Parted({1}, OneBeat), Parted({1}, AskingBoth(<<>>, <<"set", "set">>
 Returning == Unheard({1, 2}, OneBeat)
 SnapshotTours == {
     Tour(LeftBehind \o <<Begun, Asking(<<"each op", "add">>)>>, <<Exposing(3, Parted({2}, Pausing))>>),
+    Tour(LeftBehind \o <<Begun, Asking(<<"mset", "incr", "del", "text">>), Parted({2}, Pausing)>>, <<>>),
+    Tour(LeftBehind \o <<Begun, Asking(<<"set", "incr", "del">>), Parted({2}, Pausing)>>, <<>>),
+    Tour(LeftBehind \o <<Begun, Asking(<<"long">>), Parted({2}, Pausing)>>, <<>>),
+    Tour(LeftBehind \o <<Begun, TourStop([apart |-> {1, 2}, suspects |-> {1}])>>, <<>>),
     Tour(LeftBehind, <<Exposing(3, [beats |-> 2, shortages |-> 1] @@ Reaching)>>),
     Tour(LeftBehind \o <<Begun>>, <<Exposing(3, [apart |-> {1}, beats |-> 1] @@ Electing(2))>>),
     Tour(Indebted \o GoingOn, <<Exposing(1, Returning)>>),
@@ -140,6 +170,9 @@ Trusting(nodes, i, parent) == Ordering([k \in DOMAIN nodes |-> OrderTo(nodes[k],
 Founded == <<Trusting(<<1, 2>>, 1, 0), Electing(1)>>
 TrustTours == {
     Prepared(Founded, <<Exposing(3, Reaching), Safely(BeatOfAll), Safely(BeatOfAll), Asking(<<"incr">>)>>),
+    Prepared(<<Trusting(<<1, 2>>, 1, 0)>>, <<Exposing(3, Parted({}, Electing(1)))>>),
+    Prepared(Founded \o <<Parted({2}, OneBeat), Ordering(<<OrderTo(1, "move", 3)>>)>>, <<>>),
+    Prepared(Founded \o <<Unheard({3}, Parted({}, Asking(<<"get">>)))>>, <<>>),
     Prepared(Founded, <<[asks |-> << <<"incr">>, <<>> >>] @@ Trusting(<<2>>, 2, 0)>>),
     Prepared(Founded \o <<Asking(<<"incr", "incr">>), TourStop([apart |-> {1}, fails |-> {2}]), Parted({1}, Trusting(<<2, 3>>, 2, 1)),
                           Unheard({2, 3}, Parted({1}, Electing(2))), Parted({1}, Asking(<<"set">>))>>,

@@ -143,6 +143,11 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "large"  -> {Request("set", <<"k", mark \o Large>>)}
          [] kind = "unknown" -> {Request("no such op", <<"k">>)}
          [] kind = "late once" -> {[Request("set", <<"k", mark>>) EXCEPT !.id = mark, !.ticket = 9]}
+         [] kind = "text"   -> {Request("set", <<"k", "some words">>)}
+         [] kind = "long"   -> {Request("set", <<"k", Padding(6)>>)}
+         [] kind = "large load" -> {Request("restore", <<"load", "a", "0", "k", mark \o Large>>)}
+         [] kind = "late stray" -> {[Request("del", <<"k", "far">>) EXCEPT !.id = mark, !.ticket = 9]}
+         [] kind = "two keys" -> Each({"del", "no such op"}, {<<"k", "{k}b">>, <<"k", "b">>})
          [] kind = "hold"   -> {Request("backupHold", <<"">>)}
          [] kind = "release" -> {Request("backupRelease", <<"">>)}
          [] kind = "page"   -> {Request("backup", <<"", "0">>), Request("backup", <<"", "9">>)}

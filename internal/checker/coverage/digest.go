@@ -1,82 +1,113 @@
 package coverage
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash"
+	"maps"
+	"slices"
 
 	"instep/internal/checker/compiled"
+	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 )
 
 // This file digests the code of a way, so that its waiver lapses when that code changes, and not when it moves.
 
-// code is what a way stands for, in all expansions of its macro.
+// code is what a way stands for, in all expansions of its macro and all calls of its operator.
 type code struct {
-	conditions []*ir.Expr // that lead into it
-	values     []*ir.Expr
-	body       []ir.Stmt
+	at   []ir.Stmt // the statements that decide it
+	body []ir.Stmt // what it leads to
 }
 
-func (w *Ways) note(way event, c code) {
+func (w *ways) note(way event, at ir.Stmt, body []ir.Stmt) {
 	old := w.code[way]
-	w.code[way] = code{append(old.conditions, c.conditions...), append(old.values, c.values...), append(old.body, c.body...)}
+	w.code[way] = code{append(old.at, at), append(old.body, body...)}
 }
 
-// noteBranches notes the code of each branch in a step.
-func (w *Ways) noteBranches(step *ir.Step) {
+// noteStep notes the names that a step binds, and the code of each of its branches.
+func (w *ways) noteStep(step *ir.Step) {
 	w.steps[step.Label] = append(w.steps[step.Label], step)
-	w.note(branchEvent(compiled.Branch{Pos: step.Pos, Kind: compiled.Step}), code{body: step.Body})
-	var operands []*ir.Expr
-	ir.WalkStmts(step.Body, func(s ir.Stmt) {
-		operands = append(operands, ir.Operands(s)...)
+	w.all = append(w.all, step.Body...)
+	w.noteBranch(compiled.Branch{Pos: step.Pos, Kind: compiled.Step}, nil, step.Body)
+}
+
+func (w *ways) noteBranch(b compiled.Branch, at ir.Stmt, body []ir.Stmt) {
+	w.note(branchEvent(b), at, body)
+	name, _ := nameOf(w.source, b)
+	for _, s := range body {
+		w.within[s] = append(slices.Clip(w.within[at]), name)
+		w.noteArms(s)
 		switch s := s.(type) {
+		case *ir.Let:
+			w.lets[s.Name] = s.Value
+		case *ir.Choose:
+			w.ranges[s.Name] = ir.Operands(s)
 		case *ir.If:
-			for i, body := range [][]ir.Stmt{s.Then, s.Else} {
-				w.note(branchEvent(compiled.Branch{Pos: s.Pos, Kind: compiled.If, Index: i}), code{conditions: ir.Operands(s), body: body})
-			}
+			w.noteBranch(compiled.Branch{Pos: s.Pos, Kind: compiled.If}, s, s.Then)
+			w.noteBranch(compiled.Branch{Pos: s.Pos, Kind: compiled.If, Index: 1}, s, s.Else)
 		case *ir.For:
-			w.note(branchEvent(compiled.Branch{Pos: s.Pos, Kind: compiled.For}), code{conditions: ir.Operands(s), body: s.Body})
+			w.ranges[s.Name] = ir.Operands(s)
+			w.noteBranch(compiled.Branch{Pos: s.Pos, Kind: compiled.For}, s, s.Body)
 		case *ir.Either:
 			for _, b := range s.Branches {
-				w.note(branchEvent(compiled.Branch{Pos: b.Pos, Kind: compiled.Either}), code{body: b.Body})
+				w.noteBranch(compiled.Branch{Pos: b.Pos, Kind: compiled.Either}, s, b.Body)
 			}
 		}
-	})
-	ir.Reach(w.noteArms, operands...)
+	}
 }
 
-// noteArms notes the code of each arm of e, if it is an IF or a CASE. The conditions before an arm lead into it too.
-func (w *Ways) noteArms(e *ir.Expr) {
-	if e.Op != ir.OpIf && e.Op != ir.OpCase {
-		return
-	}
-	var conditions []*ir.Expr
-	for i, arg := range e.Args {
-		if i%2 == 0 && i+1 < len(e.Args) {
-			conditions = append(conditions, arg)
-		} else {
-			w.note(branchEvent(compiled.Branch{Pos: e.Pos, Kind: compiled.Condition, Index: i / 2}), code{conditions: conditions, values: []*ir.Expr{arg}})
+// noteArms makes s, with the arguments of its calls, the code of each arm of an IF or a CASE that it evaluates.
+func (w *ways) noteArms(s ir.Stmt) {
+	followed := map[*ir.Bound]bool{}
+	var visit func(e *ir.Expr)
+	visit = func(e *ir.Expr) {
+		if e.Op == ir.OpBound && !followed[e.Bound] {
+			followed[e.Bound] = true
+			ir.Reach(visit, w.lets[e.Bound])
+		}
+		for i := 0; (e.Op == ir.OpIf || e.Op == ir.OpCase) && i < len(e.Args); i += 2 {
+			arm := branchEvent(compiled.Branch{Pos: e.Pos, Kind: compiled.Condition, Index: i / 2})
+			if _, isMissed := w.missed[arm]; isMissed {
+				w.note(arm, s, []ir.Stmt{s})
+			}
 		}
 	}
+	ir.Reach(visit, ir.Operands(s)...)
 }
 
-// digester spells out a way, with the operators that it calls and the steps that only it goes to.
+// flushedViews describes each place in the source that has one.
+func (w *ways) flushedViews() []string {
+	places := map[diag.Pos]string{}
+	ir.ReachStmts(w.all, func(e *ir.Expr) {
+		if e.Op == ir.OpFlushed {
+			places[e.Pos] = "Flushed(" + e.Args[0].Var.Short + ")"
+		}
+	})
+	return slices.Collect(maps.Values(places))
+}
+
+// digester spells out a way down to the variables and their initial values: with the operators that it calls,
+// the names that it uses, and the steps that only it goes to.
 type digester struct {
-	*Ways
+	*ways
 	text hash.Hash
 	met  map[any]bool
-	// happened is what the comparisons did, and inputs has the names that code which ran there uses.
-	happened map[event]bool
-	inputs   map[*ir.Bound]bool
 }
 
-// digest goes into each name that the conditions use. For the rest, a name that compared code uses is an input, as a variable is.
-func (w *Ways) digest(c code, happened map[event]bool, inputs map[*ir.Bound]bool) string {
-	d := &digester{Ways: w, text: sha256.New(), met: map[any]bool{}, happened: happened}
-	d.exprs(c.conditions...)
-	d.inputs = inputs
-	d.exprs(c.values...)
+// digest includes the design's splits, since a new one can change what the way finds in a variable.
+func (w *ways) digest(way event, splits []string) string {
+	d := &digester{ways: w, text: sha256.New(), met: map[any]bool{}}
+	d.say(splits, way.mode)
+	c := w.code[way]
+	if way.mode != "" || way.outcome.isConstant {
+		c = code{body: w.all} // its value may matter anywhere
+	}
+	for _, s := range c.at {
+		d.say(w.within[s])
+		d.exprs(ir.Operands(s)...)
+	}
 	d.stmts(c.body)
 	return fmt.Sprintf("%.4x", d.text.Sum(nil))
 }
@@ -88,7 +119,12 @@ func (d *digester) isNew(thing any) bool {
 	return !d.met[thing]
 }
 
-func (d *digester) variable(v *ir.Var) { d.say(v.Short, v.Durable, v.Lazy, v.Ghost) }
+func (d *digester) variable(v *ir.Var) {
+	d.say(v.Short, v.Durable, v.Lazy, v.Ghost)
+	if !v.Ghost && d.isNew(v) {
+		d.exprs(cmp.Or(v.Own, v.Init))
+	}
+}
 
 func (d *digester) names(bound ...*ir.Bound) {
 	for _, b := range bound {
@@ -142,14 +178,16 @@ func (d *digester) exprs(roots ...*ir.Expr) {
 				d.variable(e.Var)
 			case e.Op == ir.OpCall:
 				d.say(e.Def.Name)
-				if d.isNew([2]any{e.Def.Pos, e.Def.Name}) {
+				// A waiver is for groups of every size.
+				if calledName(e) != d.settings.Replicas && d.isNew([2]any{e.Def.Pos, e.Def.Name}) {
 					d.names(e.Def.Params...)
 					d.exprs(e.Def.Body)
 				}
 			case e.Op == ir.OpBound:
 				d.names(e.Bound)
-				if !d.inputs[e.Bound] && d.isNew(e.Bound) {
+				if d.isNew(e.Bound) {
 					d.exprs(d.lets[e.Bound])
+					d.exprs(d.ranges[e.Bound]...)
 				}
 			}
 			return true

@@ -28,6 +28,7 @@ type Probes struct {
 type event struct {
 	branch  compiled.Branch
 	outcome outcome
+	mode    string   // a constant with its value
 	batch   diag.Pos // of a read that gave two requests or more
 	restart string   // the first process of the node
 	broken  string   // the port on which a connection broke

@@ -8,7 +8,6 @@ import (
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
 	"instep/internal/model/project"
 )
 
@@ -17,271 +16,167 @@ import (
 // splitsPrefix begins the name of a waiver that is for the judging of splits alone.
 const splitsPrefix = "splits: "
 
-// outcome is a condition with one of its values.
-type outcome struct {
-	pos   diag.Pos
-	op    ir.Op
-	holds bool
-	// isConstant says that the constants give it that value. Otherwise a run has to.
-	isConstant bool
-}
-
-func outcomeOf(e *ir.Expr, holds bool) outcome {
-	return outcome{pos: compiled.Canonical(e.Pos), op: e.Op, holds: holds}
-}
-
-// Ways is the ways that compiled code can go, as the judge of splits counts them: each branch,
-// the deployed value of each constant condition, and each alternative in a condition that leads to a split.
-type Ways struct {
-	settings     project.Settings
-	isSplit      func(ir.Stmt) bool
-	constants    conditions
-	lets         map[*ir.Bound]*ir.Expr
-	alternatives map[outcome]bool
-	code         map[event]code
-	steps        map[string][]*ir.Step // by label
-	all          []ir.Stmt
-
-	// The condition that is being followed, with what it leads to.
-	guard    code
-	followed map[followed]bool
-}
-
-// followed is a condition whose alternatives for one value have been noted.
-type followed struct {
-	*ir.Expr
-	holds bool
-}
-
-// WaysOf finds the ways of a design that is lowered for production.
-func WaysOf(d *ir.Design, settings project.Settings, isSplit func(ir.Stmt) bool) *Ways {
-	w := &Ways{
-		settings: settings, isSplit: isSplit, constants: conditionsOf(d),
-		lets: map[*ir.Bound]*ir.Expr{}, alternatives: map[outcome]bool{}, code: map[event]code{}, steps: map[string][]*ir.Step{},
-	}
-	for _, p := range compiled.Processes(d, settings) {
-		for _, step := range p.Steps {
-			w.findGuards(step.Body)
-			w.noteBranches(step)
-			w.all = append(w.all, step.Body...)
-		}
-	}
-	return w
-}
-
-// conditions evaluates a design's constant conditions.
-type conditions struct {
-	program *eval.Program
-	machine *eval.Machine
-}
-
-func conditionsOf(d *ir.Design) conditions {
-	program := eval.New(d)
-	return conditions{program, program.Machine()}
-}
-
-// decide gives the value of e, if that is a constant condition.
-func (c conditions) decide(e *ir.Expr) (holds, ok bool) {
-	if !c.program.IsConstant(e) {
-		return false, false
-	}
-	v, err := c.machine.Const(e)
-	return v == value.True, err == nil && (v == value.True || v == value.False)
-}
-
-// event is that a constant has the value which it has here. It has no outcome if e is no condition.
-func (c conditions) event(e *ir.Expr) (ev event, ok bool) {
-	holds, ok := c.decide(e)
-	return event{outcome: outcome{pos: compiled.Canonical(e.Pos), holds: holds, isConstant: true}}, ok
-}
-
-// findGuards notes the alternatives of the conditions that lead to a split, and reports whether body has one.
-func (w *Ways) findGuards(body []ir.Stmt) (hasSplit bool) {
-	for _, s := range body {
-		if let, ok := s.(*ir.Let); ok {
-			w.lets[let.Name] = let.Value
-		}
-		for _, block := range ir.Blocks(s) {
-			if !w.findGuards(*block) {
-				continue
-			}
-			hasSplit = true
-			if s, ok := s.(*ir.If); ok {
-				w.followGuard(s.Cond, block == &s.Then, *block)
-			}
-		}
-		hasSplit = hasSplit || w.isSplit(s)
-	}
-	for _, s := range body {
-		if s, ok := s.(*ir.Await); ok && hasSplit {
-			w.followGuard(s.Cond, true, body)
-		}
-	}
-	return hasSplit
-}
-
-func (w *Ways) followGuard(cond *ir.Expr, holds bool, body []ir.Stmt) {
-	w.guard = code{conditions: []*ir.Expr{cond}, body: body}
-	w.followed = map[followed]bool{}
-	w.follow(cond, holds)
-}
-
-// follow notes each operand that is enough to give a condition a value.
-func (w *Ways) follow(e *ir.Expr, holds bool) {
-	if e == nil || w.followed[followed{e, holds}] {
-		return
-	}
-	w.followed[followed{e, holds}] = true
-	switch e.Op {
-	case ir.OpBound:
-		w.follow(w.lets[e.Bound], holds)
-	case ir.OpCall:
-		w.follow(e.Def.Body, holds)
-	case ir.OpNot:
-		w.follow(e.Args[0], !holds)
-	case ir.OpLet, ir.OpExists, ir.OpForall:
-		w.follow(e.Args[0], holds)
-	case ir.OpIf, ir.OpCase:
-		for i, arg := range e.Args {
-			if i%2 == 1 || i+1 == len(e.Args) {
-				w.follow(arg, holds)
-			}
-		}
-	case ir.OpAnd, ir.OpOr, ir.OpImplies:
-		w.followOperands(e, holds)
-	}
-}
-
-func (w *Ways) followOperands(e *ir.Expr, holds bool) {
-	for i, arg := range e.Args {
-		isNegated := e.Op == ir.OpImplies && i == 0
-		wanted := holds != isNegated
-		has, isConstant := w.constants.decide(arg)
-		if holds != (e.Op == ir.OpAnd) && (!isConstant || has == wanted) {
-			w.alternatives[outcomeOf(arg, wanted)] = true
-			w.note(event{outcome: outcomeOf(arg, wanted)}, w.guard)
-		}
-		if isConstant && (has != isNegated) != (e.Op == ir.OpAnd) {
-			return // the other operands are never evaluated
-		}
-		w.follow(arg, wanted)
-	}
-}
-
-// eachAlternative visits the operands of e that are alternatives.
-func (w *Ways) eachAlternative(e *ir.Expr, visit func(operand **ir.Expr, o outcome)) {
-	if e.Op != ir.OpAnd && e.Op != ir.OpOr && e.Op != ir.OpImplies {
-		return
-	}
-	for i, arg := range e.Args {
-		for _, holds := range []bool{true, false} {
-			if o := outcomeOf(arg, holds); w.alternatives[o] {
-				visit(&e.Args[i], o)
-			}
-		}
-	}
-}
-
-// Probe puts a probe on each way of d, which is fresh from the lowering with config.
-func (w *Ways) Probe(d *ir.Design, config string) *Probes {
+// ProbeWays puts a probe on each way of d, which is fresh from the lowering with config.
+// The ways are the branches of compiled code, the outcomes of its conditions, and the values of its constants.
+func ProbeWays(d *ir.Design, settings project.Settings, config string) *Probes {
 	p := &Probes{config: config, constant: map[event]bool{}}
-	constants := conditionsOf(d)
+	constants := constantsOf(d, settings)
+	hasMode := func(_ *ir.Expr, ev event) { p.constant[ev] = true }
+	for _, e := range initialValues(d, settings) {
+		constants.eachMode(e, hasMode)
+	}
 	compiled.Rewriter{
 		Enter: p.enter,
-		Expr: func(e *ir.Expr) *ir.Expr {
-			w.eachAlternative(e, func(operand **ir.Expr, o outcome) {
-				arms := map[bool]*ir.Expr{true: {Op: ir.OpBool, Int: 1}, false: {Op: ir.OpBool}}
-				arms[o.holds] = compiled.Probed(p.probe(ir.OpProbe, event{outcome: o}), arms[o.holds])
-				*operand = &ir.Expr{Op: ir.OpIf, Pos: o.pos, Args: []*ir.Expr{*operand, arms[true], arms[false]}}
-			})
-			return e
-		},
+		Expr:  watcher{p, constants, map[*ir.Expr]bool{}}.expr,
 		Constant: func(e *ir.Expr) {
 			for _, b := range constantArms(d, e) {
 				p.constant[branchEvent(b)] = true
 			}
-			if ev, ok := constants.event(e); ok {
+			if ev, ok := constants.conditionEvent(e); ok {
 				p.constant[ev] = true
 			}
+			constants.eachMode(e, hasMode)
 		},
-	}.Rewrite(d, w.settings)
+	}.Rewrite(d, settings)
 	return p
+}
+
+// ways compares a design, as it is compiled, with what the comparisons of its splits did.
+type ways struct {
+	design    *ir.Design
+	settings  project.Settings
+	source    *compiled.Source
+	constants constants
+	probed    map[event]bool
+	happened  map[event]bool
+	missed    map[event]unrun
+
+	// These have the code that ran, without what is behind a branch that did not.
+	isCompiled map[any]bool             // statements and expressions
+	acts       map[compiled.Branch]bool // the branches that are not idle
+
+	// These have all the code.
+	lets   map[*ir.Bound]*ir.Expr
+	ranges map[*ir.Bound][]*ir.Expr // of the names that a for or a choice binds
+	code   map[event]code
+	steps  map[string][]*ir.Step // by label
+	within map[ir.Stmt][]string  // the names of the branches that a statement is in
+	all    []ir.Stmt
 }
 
 // unrun is a way that no comparison took.
 type unrun struct {
 	pos  diag.Pos
 	name string
-	code code
 }
 
 // Unrun gives the ways that no comparison took, but for those that are waived with their present code, which it counts.
-// design is the one that the ways were found in, and is used up.
-func (w *Ways) Unrun(design *ir.Design, comparisons []Evidence) (holes []Hole, waived int, err error) {
-	happened := map[event]bool{}
+// design is fresh from lowering for production, and is used up. splits describes those that it declares.
+func Unrun(design *ir.Design, settings project.Settings, splits []string, comparisons []Evidence) (holes []Hole, waived int, err error) {
+	w := &ways{
+		design: design, settings: settings, constants: constantsOf(design, settings),
+		probed: map[event]bool{}, happened: map[event]bool{}, missed: map[event]unrun{},
+		isCompiled: map[any]bool{}, acts: map[compiled.Branch]bool{},
+		lets: map[*ir.Bound]*ir.Expr{}, ranges: map[*ir.Bound][]*ir.Expr{},
+		code: map[event]code{}, steps: map[string][]*ir.Step{}, within: map[ir.Stmt][]string{},
+	}
+	if w.source, err = compiled.SourceOf(design); err != nil {
+		return nil, 0, err
+	}
 	for _, c := range comparisons {
+		for _, e := range c.events {
+			w.probed[e] = true
+		}
 		for _, e := range c.happened() {
-			happened[e] = true
+			w.happened[e] = true
 		}
 	}
-	missed, inputs, err := w.missed(design, happened)
-	seen := map[string]bool{}
-	for _, way := range missed {
+	w.findMissed()
+	splits = slices.Concat(splits, w.flushedViews())
+	slices.Sort(splits)
+	for ev, way := range w.missed {
 		prefix := splitsPrefix + way.name + " #"
-		name := prefix + w.digest(way.code, happened, inputs)
-		message := "this never happened where the splits were judged: " + way.name
-		switch {
-		case seen[name]:
-		case slices.ContainsFunc(w.settings.Waivers, func(w project.Waiver) bool { return w.Name == name }):
+		name := prefix + w.digest(ev, splits)
+		if slices.ContainsFunc(settings.Waivers, func(w project.Waiver) bool { return w.Name == name }) {
 			waived++
-		default:
-			if slices.ContainsFunc(w.settings.Waivers, func(w project.Waiver) bool { return strings.HasPrefix(w.Name, prefix) }) {
-				message += "; its code has changed since it was waived"
-			}
-			holes = append(holes, newHole(way.pos, name, message,
-				"let it happen in a configuration under split_configs that also reaches the hard case of a split"))
+			continue
 		}
-		seen[name] = true
+		message := "this never happened where the splits were judged: " + way.name
+		if slices.ContainsFunc(settings.Waivers, func(w project.Waiver) bool { return strings.HasPrefix(w.Name, prefix) }) {
+			message += "; its code has changed since it was waived"
+		}
+		holes = append(holes, newHole(way.pos, name, message,
+			"let it happen in a configuration under split_configs that also reaches the hard case of a split"))
 	}
 	slices.SortFunc(holes, Hole.compare)
-	return holes, waived, err
+	return slices.CompactFunc(holes, func(a, b Hole) bool { return a.Name == b.Name }), waived, nil
 }
 
-// missed lists the ways that did not happen, but not those behind them, and the names that the rest of the code uses.
-func (w *Ways) missed(design *ir.Design, happened map[event]bool) (missed []unrun, inputs map[*ir.Bound]bool, err error) {
-	source, err := compiled.SourceOf(design)
-	if err != nil {
-		return nil, nil, err
+func (w *ways) miss(ev event, pos diag.Pos, name string) {
+	if _, known := w.missed[ev]; !known {
+		w.missed[ev] = unrun{pos, name}
 	}
-	enter := func(b compiled.Branch, idle bool) (bool, *ir.Expr) {
-		name, written := nameOf(source, b)
-		if !written || idle || slices.Contains(design.Tried, b.Pos) || happened[branchEvent(b)] {
-			return true, nil
-		}
-		missed = append(missed, unrun{b.Pos, name, w.code[branchEvent(b)]})
-		return false, nil
+}
+
+// findMissed notes the ways that did not happen, but not those behind them.
+func (w *ways) findMissed() {
+	for _, e := range initialValues(w.design, w.settings) {
+		w.constants.eachMode(e, w.requireMode)
 	}
-	require := func(e *ir.Expr, o outcome, c code) {
-		if at, written := source.Exprs[e.Pos]; written && !happened[event{outcome: o}] {
-			missed = append(missed, unrun{e.Pos, at.Name(compiled.Brief(at.Syntax.String()) + " is " + value.Bool(o.holds).String()), c})
-		}
-	}
-	inputs = map[*ir.Bound]bool{}
 	compiled.Rewriter{
-		Enter: enter,
+		Enter: w.requireBranch,
+		Stmt: func(s ir.Stmt) []ir.Stmt {
+			w.isCompiled[s] = true
+			return []ir.Stmt{s}
+		},
 		Expr: func(e *ir.Expr) *ir.Expr {
-			inputs[e.Bound] = true
-			w.eachAlternative(e, func(operand **ir.Expr, o outcome) { require(*operand, o, w.code[event{outcome: o}]) })
+			w.isCompiled[e] = true
 			return e
 		},
-		Constant: func(e *ir.Expr) {
-			for _, b := range constantArms(design, e) {
-				enter(b, false)
+		Constant: w.requireConstant,
+	}.Rewrite(w.design, w.settings)
+	for _, p := range compiled.Processes(w.design, w.settings) {
+		for _, step := range p.Steps {
+			w.noteStep(step)
+			w.trace(step.Body)
+		}
+	}
+}
+
+func (w *ways) trace(body []ir.Stmt) {
+	for _, s := range body {
+		if w.isCompiled[s] {
+			w.traceStmt(s, body)
+			for _, block := range ir.Blocks(s) {
+				w.trace(*block)
 			}
-			if ev, ok := w.constants.event(e); ok && e.Op != ir.OpBool {
-				require(e, ev.outcome, code{body: w.all}) // its value may matter anywhere
-			}
-		},
-	}.Rewrite(design, w.settings)
-	return missed, inputs, nil
+		}
+	}
+}
+
+func (w *ways) requireBranch(b compiled.Branch, idle bool) (enter bool, probe *ir.Expr) {
+	name, written := nameOf(w.source, b)
+	if !written || idle || slices.Contains(w.design.Tried, b.Pos) || w.happened[branchEvent(b)] {
+		w.acts[b] = w.acts[b] || !idle
+		return true, nil
+	}
+	w.miss(branchEvent(b), b.Pos, name)
+	return false, nil
+}
+
+func (w *ways) requireConstant(e *ir.Expr) {
+	for _, b := range constantArms(w.design, e) {
+		w.requireBranch(b, false)
+	}
+	at, written := w.source.Exprs[e.Pos]
+	if ev, ok := w.constants.conditionEvent(e); ok && written && e.Op != ir.OpBool && !w.happened[ev] {
+		w.miss(ev, e.Pos, at.Name(compiled.Brief(at.Syntax.String())+" is "+value.Bool(ev.outcome.holds).String()))
+	}
+	w.constants.eachMode(e, w.requireMode)
+}
+
+func (w *ways) requireMode(use *ir.Expr, ev event) {
+	if !w.happened[ev] {
+		w.miss(ev, use.Pos, compiled.Brief(ev.mode))
+	}
 }

@@ -1,11 +1,12 @@
 package split
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"instep/internal/checker/stamp"
 	"instep/internal/front/diag"
@@ -22,10 +23,11 @@ const StampName = "splits.sum"
 // unless the design's stamp says that this very content did.
 func Gate(ctx context.Context, p *project.Project, opts Options) error {
 	want, err := stampOf(p, opts)
-	if want == nil {
+	if want == "" {
 		return err
 	}
-	if have, _ := os.ReadFile(filepath.Join(p.Dir, StampName)); bytes.Equal(bytes.TrimSpace(have), bytes.TrimSpace(want)) {
+	have, _ := os.ReadFile(filepath.Join(p.Dir, StampName))
+	if slices.Contains(strings.Split(strings.ReplaceAll(string(have), "\r", ""), "\n"), stampLine(want, opts.Replicas)) {
 		return nil
 	}
 	opts.say("judging the design's splits, which have not passed in this form")
@@ -43,33 +45,50 @@ func CheckAndStamp(ctx context.Context, p *project.Project, opts Options) (*Resu
 		return nil, err
 	}
 	r, err := Check(ctx, p, opts)
-	if err != nil || r.Verdict != Pass || before == nil || len(opts.Configs) > 0 {
+	if err != nil || r.Verdict != Pass || before == "" || len(opts.Configs) > 0 {
 		return r, err
 	}
-	if after, _ := stampOf(p, opts); bytes.Equal(before, after) {
-		if err := os.WriteFile(filepath.Join(p.Dir, StampName), before, 0o644); err != nil {
+	if after, _ := stampOf(p, opts); before == after {
+		var lines []byte
+		for _, size := range r.replicas {
+			lines = fmt.Appendln(lines, stampLine(before, size))
+		}
+		if err := os.WriteFile(filepath.Join(p.Dir, StampName), lines, 0o644); err != nil {
 			opts.say("the result is not saved: %v", err)
 		}
 	}
 	return r, nil
 }
 
-// stampOf digests all that the verdict depends on. It is nil for a design that declares no split.
-func stampOf(p *project.Project, opts Options) ([]byte, error) {
+// stampLine says that a design has passed for groups of one size.
+func stampLine(stamp, replicas string) string {
+	if replicas == "" {
+		return stamp
+	}
+	return stamp + " in groups of " + replicas
+}
+
+// stampOf digests all that the verdict depends on, but opts.Replicas. It is empty for a design that declares no split.
+func stampOf(p *project.Project, opts Options) (string, error) {
 	d, l, err := load(p, opts)
 	if err != nil || len(fault.Declarations(d, l)) == 0 {
-		return nil, err
+		return "", err
+	}
+	if opts.Replicas != "" {
+		if d, err = lower.Load(p.Production(opts.Lib)); err != nil {
+			return "", err
+		}
 	}
 	designs := []*ir.Design{d}
 	for _, name := range opts.configs(p) {
 		if _, err := os.Stat(name); err != nil {
-			return nil, diag.List{diag.Errorf(diag.Pos{File: name}, "the design declares splits, and judging them needs bounds: %v", err)}
+			return "", diag.List{diag.Errorf(diag.Pos{File: name}, "the design declares splits, and judging them needs bounds: %v", err)}
 		}
 		model, err := lower.Load(lower.Options{Module: p.Module, Config: name, Lib: opts.Lib})
 		if err != nil {
-			return nil, err
+			return "", err
 		}
 		designs = append(designs, model)
 	}
-	return fmt.Appendf(nil, "instep %s passed the splits of %s\n", stamp.Tool(), stamp.Of(p.Settings, designs, nil)), nil
+	return fmt.Sprintf("instep %s passed the splits of %s", stamp.Tool(), stamp.Of(p.Settings, designs, nil)), nil
 }

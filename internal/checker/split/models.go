@@ -34,7 +34,7 @@ func (j *judge) judgeWithin(config string) error {
 	if err != nil {
 		return err
 	}
-	m := &models{judge: j, config: config, design: d, probes: j.ways.Probe(d, config)}
+	m := &models{judge: j, config: config, design: d, probes: coverage.ProbeWays(d, j.project.Settings, config)}
 	if m.bounds, err = fault.BoundsOf(d); err != nil {
 		return err
 	}

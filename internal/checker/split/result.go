@@ -49,6 +49,8 @@ type Result struct {
 	Errors  diag.List      `json:"errors,omitempty"`
 	// Advice points at places where a split might make the design faster.
 	Advice diag.List `json:"advice,omitempty"`
+
+	replicas []string // the values of Options.Replicas for which it is a pass
 }
 
 // Split is one split, and what became of it.

@@ -27,6 +27,8 @@ type Options struct {
 	Lib []string
 	// Configs replaces the configurations that the settings name.
 	Configs []string
+	// Replicas, if set, replaces the value of the constant that counts a group's nodes in compiled code.
+	Replicas string
 	// Compare makes the comparison even for a design that declares no split.
 	Compare  bool
 	Limits   check.Limits
@@ -67,7 +69,6 @@ type judge struct {
 	opts     Options
 	declared []fault.Declaration // in the compiled design
 	cases    [][]*hardCase       // for each declared split, which come first in Splits
-	ways     *coverage.Ways
 	evidence []coverage.Evidence
 }
 
@@ -97,7 +98,6 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 		j.giveUp(reason)
 		return j.Result, nil
 	}
-	j.ways = coverage.WaysOf(d, p.Settings, j.isSplit)
 	for _, config := range opts.configs(p) {
 		if err := j.judgeWithin(config); ctx.Err() != nil {
 			j.giveUp(context.Cause(ctx).Error())
@@ -111,6 +111,9 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 	j.conclude()
 	if j.Verdict == Pass && len(j.cases) > 0 {
 		err = j.requireBranches(d)
+	}
+	if j.Verdict == Pass && len(j.cases) > 0 {
+		j.replicas = j.passedReplicas()
 	}
 	return j.Result, err
 }
@@ -135,7 +138,11 @@ func unseenClients(l *layout.Layout) string {
 
 // load lowers the design with no configuration.
 func load(p *project.Project, opts Options) (*ir.Design, *layout.Layout, error) {
-	d, err := lower.Load(p.Production(opts.Lib))
+	production := p.Production(opts.Lib)
+	if opts.Replicas != "" {
+		production.Constants[p.Replicas] = opts.Replicas
+	}
+	d, err := lower.Load(production)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -59,3 +59,11 @@ func TestUnsafeSplitsOfTheStoresOtherBranchesAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestTheStoreIsJudgedInAGroupOfTwo(t *testing.T) {
+	t.Parallel()
+	p := variant(t, store, edit{"if (Majority < Replicas) { Respond(q, answer); }", "if (Replicas > 1) { Respond(q, answer); }"})
+	if r := judged(t, p, Options{Workers: 2, Configs: []string{filepath.Join(p.Dir, "tour-pair.cfg")}}); r.Verdict != Refuse {
+		t.Fatalf("got\n%s", r)
+	}
+}

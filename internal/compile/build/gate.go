@@ -79,18 +79,21 @@ func beginSplits(ctx context.Context, o Options) (verdict func() error, abandon 
 	if o.NoSplit {
 		judge = split.GateUnsplit
 	}
+	quiet := split.Options{Lib: o.Lib, Replicas: o.Constants[o.Project.Replicas]}
 	shared, stop := check.Limits{}.Shared(ctx)
 	var passed bool
 	var early sync.WaitGroup
 	if check.Lanes() >= 2 {
-		early.Go(func() { passed = judge(shared, o.Project, split.Options{Lib: o.Lib}) == nil })
+		early.Go(func() { passed = judge(shared, o.Project, quiet) == nil })
 	}
 	verdict = func() error {
 		early.Wait()
 		if passed {
 			return nil
 		}
-		return judge(ctx, o.Project, split.Options{Lib: o.Lib, Progress: func(line string) { o.progress("%s", line) }})
+		aloud := quiet
+		aloud.Progress = func(line string) { o.progress("%s", line) }
+		return judge(ctx, o.Project, aloud)
 	}
 	return verdict, func() {
 		stop()

@@ -169,6 +169,11 @@ var assorted = []Plant{
 		Config: "unrelated.cfg",
 	},
 	{
+		Name:   "snapshot-drops-its-changes",
+		Edits:  []Edit{{"table := m.changed @@ table;", "skip;"}},
+		Config: "transfer.cfg",
+	},
+	{
 		Name: "snapshot-that-waited-never-goes-on",
 		Edits: []Edit{
 			{"(reserve = MemoryFull) { TakeChanges(m); }", "(reserve = MemoryFull) { TakeChanges(m); grace := -1; }"},
