@@ -14,4 +14,4 @@
 
 **Test.** `TestANodeIsBlankUntilItHasStoredSomething` in `engine/host`.
 
-**Cost.** An optional field in a checkpoint's header. A host that dies while it is founded, before its first flush, is now `blank` and not `unknown`.
+**Cost.** An optional field in a checkpoint's header. It also made [a kill in the founding](bug-a-kill-spoils-the-founding.md) worse.

@@ -12,4 +12,4 @@
 
 **Test.** `TestASenderDoesNotTakeItsCopyOfAnOldMessage` in `ops/cluster`.
 
-**Cost.** In a durable design, a step that only takes from a set with `to` now looks at each message in its node's box. The time was not measured.
+**Cost.** In a durable design, a step that only takes from a set with `to` now looks at each message in its node's box. Taking a backlog of 20,000 one by one took 2.2 s, where it had taken under 0.1 s (one run each).

@@ -161,7 +161,7 @@ func (s *server) serve() error {
 }
 
 // open recovers the host and starts to listen. Clients are refused until it can answer them, except
-// that a founding host, which has nothing to recover, listens first, so that a port in use costs no ticket.
+// that a founding host, which has nothing to recover, listens first, so that a port in use leaves its disk untouched.
 func (s *server) open(ctx context.Context, routes map[int]string) error {
 	c := s.config.Cluster
 	id := s.config.Host
@@ -216,9 +216,6 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if err == nil {
 		err = s.takeOver(ctx)
 	}
-	if err == nil && s.config.Found {
-		err = os.Remove(s.machine.Ticket(id))
-	}
 	if err != nil {
 		return err
 	}
@@ -227,14 +224,21 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	s.config.MaxRun = maxRun
 	s.config.RealTime = true
-	if s.host, err = host.New(s.config); err == nil {
-		err = s.startSource()
-		s.followMemory()
-		s.startAdvice()
-		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
-		tune.Recovered()
-		go releaseRecovery()
+	if s.host, err = host.New(s.config); err != nil {
+		return err
 	}
+	// The boot is on disk, and no node has taken a step. A host that ends before this can still be founded.
+	if s.config.Found {
+		if err := os.Remove(s.machine.Ticket(id)); err != nil {
+			return err
+		}
+	}
+	err = s.startSource()
+	s.followMemory()
+	s.startAdvice()
+	s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
+	tune.Recovered()
+	go releaseRecovery()
 	return err
 }
 

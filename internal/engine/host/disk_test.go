@@ -69,6 +69,28 @@ func TestANodeIsBlankUntilItHasStoredSomething(t *testing.T) {
 	r.expect(m, record.Unknown, 1)
 }
 
+// A kill is put in the middle of each change of the disk in turn, until the first start gets through.
+func TestAKillDoesNotSpoilTheFounding(t *testing.T) {
+	for n := 1; ; n++ {
+		r := newRig(t, 1, 1, 1, node.KindLink)
+		r.adjust = func(cfg *host.Config) { cfg.Found = true }
+		m := r.Machines[0]
+		if m.CrashAt(n, false); m.Host != nil {
+			if n == 1 {
+				t.Error("no kill has struck")
+			}
+			return
+		}
+		if m.Start(); r.Err != nil {
+			t.Fatalf("kill %d: %v", n, r.Err)
+		}
+		// It is founded now, unless its first boot had been written.
+		if m.Host.Nodes()[0].Boot == record.Blank {
+			t.Errorf("after kill %d the node is blank", n)
+		}
+	}
+}
+
 func TestWitnessIsArmedOnlyByAFlush(t *testing.T) {
 	r, m := single(t)
 	m.PowerCut()

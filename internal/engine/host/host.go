@@ -80,7 +80,7 @@ type Config struct {
 	Design  *node.Design
 	Cluster *deploy.Cluster
 	Host    int
-	// Found says that the cluster is being created. It has no effect on a host that has run before.
+	// Found says that the cluster is being created, and that no node of this host has taken a step. It has no effect on a node that has booted before.
 	Found bool
 	// Needs is what the nodes must find on the disk.
 	Needs wal.Need
@@ -254,8 +254,11 @@ func (h *Host) boot(states []record.BootState) error {
 	counts := map[record.BootState]int{}
 	for _, m := range h.members {
 		m.state = m.StateOfBoot(states[m.slot])
-		if m.state == record.Founded && !h.Found {
+		switch {
+		case m.state == record.Founded && !h.Found:
 			m.state = record.Blank
+		case h.Found && states[m.slot] == record.Unknown && m.Events() == 0:
+			m.state = record.Founded // an earlier attempt began the log, and ended before its boot
 		}
 		m.MaxRun = h.MaxRun
 		m.Boot(m.state, h.now)

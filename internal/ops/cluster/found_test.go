@@ -60,6 +60,21 @@ func TestABusyPortForPeersDoesNotCostTheFounding(t *testing.T) {
 	}
 }
 
+// A folder in the place of one of the log's files ends the host as it opens its disk, as a kill may.
+func TestAnEndBeforeTheFirstBootDoesNotCostTheFounding(t *testing.T) {
+	t.Parallel()
+	f := planned(t, func(*deploy.Host) {})[0]
+	noError(t, f.Found("m0"))
+	obstacle := filepath.Join(f.DataDir(0), "shadow-0")
+	noError(t, os.MkdirAll(obstacle, 0o700))
+	supervise(f, "m0")
+	awaitMessage(t, f, 0, "shadow-0 is not a regular file")
+	noError(t, os.Remove(obstacle))
+	if said := awaitMessage(t, f, 0, "msg=booted"); !strings.Contains(said, "state=founded") {
+		t.Error(said)
+	}
+}
+
 func TestANewDisksOwnFilesDoNotBlockTheFounding(t *testing.T) {
 	t.Parallel()
 	f := planned(t, func(*deploy.Host) {})[0]
