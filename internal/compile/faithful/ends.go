@@ -10,6 +10,14 @@ import (
 	"instep/internal/model/layout"
 )
 
+// blankBoot is the other way in which a real boot starts: on a machine whose disk is empty, but was not there at the founding.
+func blankBoot(machine *eval.Machine) value.Value {
+	blank, _ := machine.Const(&ir.Expr{ // a literal cannot fail
+		Op: ir.OpRecord, Names: []string{"armed", "state"}, Args: []*ir.Expr{{Op: ir.OpBool}, {Op: ir.OpString, Str: "blank"}},
+	})
+	return blank
+}
+
 // initialEnds refuses a standard port, clock or boot that starts in d, which is the compiled design or a model
 // of it, otherwise than a real one. An initial value that needs a constant that d lacks is left to the designs that have it.
 func (c Compiled) initialEnds(d *ir.Design) (errs diag.List) {
@@ -26,12 +34,15 @@ func (c Compiled) initialEnds(d *ir.Design) (errs diag.List) {
 			continue
 		}
 		want := value.Keep(one).Items()[0]
+		isOdd := func(end value.Value) bool {
+			return !value.Equal(end, want) && (r.Kind != layout.KindBoot || !value.Equal(end, blankBoot(machine)))
+		}
 		for _, initial := range initialValues(machine, d.Vars[i]) {
 			ends := []value.Value{initial}
 			if !c.Layout.Unkeyed(r) && initial.IsFunc() {
 				ends = initial.Items()
 			}
-			if odd := slices.IndexFunc(ends, func(end value.Value) bool { return !value.Equal(end, want) }); odd >= 0 {
+			if odd := slices.IndexFunc(ends, isOdd); odd >= 0 {
 				err := diag.Errorf(r.Var.Pos, "%s starts with %s, but a real %s starts with %s", r.Var.Short, ends[odd].Brief(100), r.Kind, want.Brief(100))
 				errs = append(errs, hint(err, "declare it as %s(ids), and let a step do the rest", maker))
 				break
