@@ -189,3 +189,22 @@ Blank == {n \in 1..5 : boots[n].state = "blank"}
 	expect(t, open(t, module, "CONSTANT MaxWipes = 3"), fault.Unsplit,
 		[]string{"Blank = {1}", "Blank = {1, 2}", "Blank = {2, 3}"}, []string{"Cardinality(Blank) > 2", "pc'[6] # pc[6] /\\ pc[6] = \"Done\""})
 }
+
+func TestHalfIsNoMinority(t *testing.T) {
+	module := filepath.Join(t.TempDir(), "M.tla")
+	const text = `---- MODULE M ----
+EXTENDS Integers, Instep
+CONSTANT Nodes
+(* --mpcal M {
+    archetype Plain() { rest: skip; }
+    process (Server \in 1..Nodes) == instance Plain();
+} *)
+====`
+	if err := os.WriteFile(module, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	const bounds = "CONSTANTS MaxWipes = 1 MaxRollbacks = 1 Nodes = "
+	damaged := []string{"FaultsSoFar > 0"}
+	expect(t, open(t, module, bounds+"2"), fault.Unsplit, nil, damaged)
+	expect(t, open(t, module, bounds+"3"), fault.Unsplit, damaged, nil)
+}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/record"
 	"instep/internal/selftest/known"
 	"instep/internal/trace/verify"
 )
@@ -93,6 +94,26 @@ func TestAReceiptOfAnEarlierLogIsAGapOnlyIfItsBlockWasNotChecked(t *testing.T) {
 			}
 			return got.Result == verify.Gaps && strings.Contains(got.String(), "less log than it is known to have written")
 		})
+	}
+}
+
+// The host has not started since the receipt was written, so no boot tells of it.
+func TestAnIdleHostsReceiptOfAnEarlierLogIsAGapOnlyIfItsBlockWasNotChecked(t *testing.T) {
+	t.Parallel()
+	r, before := simulate(t, "wipe"), simulate(t, "wipe-before")
+	k := keeperOf(r, 1)
+	last := k.add(before, 1, whole, mirror.Sealed).status.Clock
+	k.add(r, 1, whole, mirror.Unavailable)
+	earlier := must(record.List(os.DirFS(before.DataDir(1)))).Segments[0].Log
+	for clock, want := range map[uint64]verify.Verdict{last: verify.Pass, last + 1: verify.Gaps} {
+		r.forget()
+		recording := k.beside(r)
+		recording.Hosts[1].Witness = nil
+		recording.Hosts[1].Receipt = func() *record.Receipt { return &record.Receipt{Log: earlier, Clock: clock} }
+		got := r.run(recording, defaults)
+		if got.Result != want || strings.Contains(got.String(), "its receipt shows") != (want == verify.Gaps) {
+			t.Errorf("with a receipt %d beyond the copy: %v", clock-last, got)
+		}
 	}
 }
 

@@ -80,7 +80,7 @@ func TestARunEndsWhenNoLifeGoesOn(t *testing.T) {
 		{"a kill of all, and all start", first + "A+ B+ C+ A. B.", "ABC", "ABC"},
 		{"a revival that talks", first + "A+ AB", "ABC", "ABC"},
 		{"a revival that is outlived", first + "A+ B.", "ABC", "A or ABC"},
-		{"a revival of each in turn", first + "A+ B. C. B+ A. C.", "ABC", "AB or ABC"},
+		{"a revival of each in turn", first + "A+ B. C. B+ A. C.", "ABC", "B or AB or ABC"},
 		{"a node sits out a run", first + "A- B- C- A+ B+ AB", "AB", "AB"},
 		{"and the next begins", first + "A- B- C- A+ B+ AB A- B- A+", "A", "A"},
 		{"and it begins the next", first + "A- B- C- A+ B+ AB A- B- C+ A+ C.", "AC", "AC"},
@@ -90,7 +90,7 @@ func TestARunEndsWhenNoLifeGoesOn(t *testing.T) {
 		if got := runs(story(c.words)); got != c.onOne {
 			t.Errorf("%s: the run has %s, not %s", c.name, got, c.onOne)
 		}
-		if got := runs(story(c.words, "a", "b", "c")); !strings.HasSuffix(got, c.onThree) {
+		if got := runs(story(c.words, "a", "b", "c")); got != c.onThree {
 			t.Errorf("%s, on three machines: the run has %s, not %s", c.name, got, c.onThree)
 		}
 	}

@@ -16,7 +16,12 @@ import (
 
 // rebooted opens the log in a folder with a new witness, flushes some blocks, and leaves it without a checkpoint.
 func rebooted(t *testing.T, folder string, needs wal.Need, blocks ...[]byte) error {
-	disk, err := wal.OpenDir(folder, filepath.Join(t.TempDir(), "witness"))
+	return restarted(t, folder, filepath.Join(t.TempDir(), "witness"), needs, blocks...)
+}
+
+// restarted does the same with a given witness.
+func restarted(t *testing.T, folder, witness string, needs wal.Need, blocks ...[]byte) error {
+	disk, err := wal.OpenDir(folder, witness)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,6 +76,10 @@ func nextBoot(t *testing.T, folder string) *record.Boot {
 	if err := rebooted(t, folder, wal.Need{}); err != nil {
 		t.Fatal(err)
 	}
+	return lastBoot(t, folder)
+}
+
+func lastBoot(t *testing.T, folder string) *record.Boot {
 	found, err := record.List(os.DirFS(folder))
 	if err != nil {
 		t.Fatal(err)
@@ -105,6 +114,27 @@ func TestABootNamesTheLogOfAReceiptThatIsNotItsOwn(t *testing.T) {
 	}
 	if boot := nextBoot(t, "second"); !boot.Refuted || boot.OtherLog != first.Segments[0].Log {
 		t.Errorf("%+v", boot)
+	}
+}
+
+// A checker may disregard the receipt of a log that a boot names, and would then disregard the other proof too.
+func TestABootNamesNoLogIfMoreThanTheReceiptRefutesIt(t *testing.T) {
+	for proof, arrange := range map[string]func() error{
+		"a witness": func() error {
+			return errors.Join(os.CopyFS("later", os.DirFS("data")), restarted(t, "later", "witness", wal.Need{}, []byte("b")))
+		},
+		"a checkpoint": func() error {
+			return os.WriteFile(filepath.Join("data", record.CheckpointFile{Position: 1 << 20}.Name()), nil, 0o600)
+		},
+	} {
+		t.Chdir(t.TempDir())
+		err := errors.Join(rebooted(t, "data", wal.Need{}, []byte("a")), arrange(), rebooted(t, "other", wal.Need{}, []byte("c")))
+		if err := errors.Join(err, restarted(t, "data", "witness", wal.Need{})); err != nil {
+			t.Fatal(err)
+		}
+		if boot := lastBoot(t, "data"); !boot.Refuted || boot.OtherLog != 0 {
+			t.Errorf("with %s beyond the log's end: %+v", proof, boot)
+		}
 	}
 }
 
