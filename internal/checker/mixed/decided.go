@@ -205,11 +205,13 @@ func (w *witness) reportGauges(numbers []int) {
 		return
 	}
 	w.isUnsaid = false
+	var seen []claim
 	for _, number := range numbers {
 		for _, t := range w.wanted(number) {
 			if w.hasVaried[watch{t.station.key, t.station.demand}] {
-				w.report(claim{w.edits[number], t})
+				seen = append(seen, claim{w.edits[number], t})
 			}
 		}
 	}
+	w.report(seen...)
 }

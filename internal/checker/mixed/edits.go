@@ -104,6 +104,12 @@ func (v *verdicts) lacks(e edit) []target {
 	return v.unseen[e]
 }
 
+func (v *verdicts) copied() *verdicts {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return &verdicts{unseen: maps.Clone(v.unseen)}
+}
+
 func (v *verdicts) isDone() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -113,10 +119,17 @@ func (v *verdicts) isDone() bool {
 func (v *verdicts) note(seen ...claim) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	byEdit := map[edit]map[target]bool{}
 	for _, c := range seen {
-		v.unseen[c.edit] = slices.DeleteFunc(slices.Clone(v.unseen[c.edit]), func(t target) bool { return t == c.target })
-		if len(v.unseen[c.edit]) == 0 {
-			delete(v.unseen, c.edit)
+		if byEdit[c.edit] == nil {
+			byEdit[c.edit] = map[target]bool{}
+		}
+		byEdit[c.edit][c.target] = true
+	}
+	for e, isSeen := range byEdit {
+		v.unseen[e] = slices.DeleteFunc(slices.Clone(v.unseen[e]), func(t target) bool { return isSeen[t] })
+		if len(v.unseen[e]) == 0 {
+			delete(v.unseen, e)
 		}
 	}
 }

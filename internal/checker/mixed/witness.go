@@ -18,6 +18,7 @@ import (
 type witness struct {
 	*merger
 	verdicts *verdicts
+	own      *verdicts // the same, or a copy if what it sees does not count at once
 	// isFinal says that the check fails unless this search passes, so that what it sees counts at once.
 	isFinal bool
 	// hasEnoughNodes is false in a model of one node for many. That shows only an edit that changes nothing stored or replicated.
@@ -74,6 +75,9 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 		return nil
 	}
 	w := &witness{merger: cs.merge(models), verdicts: cs.verdicts, isFinal: isFinal, hasEnoughNodes: hasEnoughNodes}
+	if w.own = cs.verdicts; !isFinal {
+		w.own = cs.verdicts.copied()
+	}
 	w.others = map[int]map[*ir.Var]map[uint64]value.Value{}
 	w.tried, w.isIndexed = map[uint64]bool{}, map[*ir.Var]bool{}
 	w.asked, w.variables = map[int]bool{}, map[string]*ir.Var{}
@@ -177,18 +181,18 @@ func (w *witness) watch(mixed *ir.Design, versions *ir.Var) {
 // wanted gives the targets in which an edit is still to be seen.
 func (w *witness) wanted(number int) []target {
 	targets := w.verdicts.lacks(w.edits[number])
-	if w.isFinal {
+	if w.isFinal || len(targets) == 0 {
 		return targets
 	}
-	return slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return slices.Contains(w.seen, claim{w.edits[number], t}) })
+	return w.own.lacks(w.edits[number])
 }
 
-func (w *witness) report(c claim) {
-	w.seen = append(w.seen, c)
-	delete(w.inVain, c.edit)
-	if w.isFinal {
-		w.verdicts.note(c)
+func (w *witness) report(seen ...claim) {
+	w.seen = append(w.seen, seen...)
+	for _, c := range seen {
+		delete(w.inVain, c.edit)
 	}
+	w.own.note(seen...)
 }
 
 func (w *witness) see(variables value.Value) value.Value {
