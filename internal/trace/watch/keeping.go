@@ -32,22 +32,24 @@ func (d *duty) keep(isTurn bool) (err error) {
 		d.keeper.Release(last.Pins)
 	}
 	var exposed []int
-	if d.rank > checking && !d.NoCopy {
+	if !d.NoCopy {
 		exposed = exposedHosts(d.Cluster, d.share, checking, d.rank)
 	}
 	d.keeper.Keep(exposed, d.client)
 	return nil
 }
 
-// keepers is how many other machines keep each host's log. Its end then outlives the host's machine and one more.
-const keepers = 2
-
-// exposedHosts lists the hosts for which the machine of a rank must be a keeper, while that of an earlier one checks.
+// exposedHosts lists the hosts for which the machine of a rank must be a keeper, given the rank of the last report.
+// It counts on the machines from that rank on, up to itself. Those before that rank have been silent, and may still be.
 func exposedHosts(c *deploy.Cluster, share verdict.Share, checking, rank int) []int {
+	ahead := share.Checkers[min(checking, len(share.Checkers)):]
+	if rank >= checking {
+		ahead = share.Checkers[checking:rank]
+	}
 	return slices.DeleteFunc(slices.Clone(share.Hosts), func(host int) bool {
 		own := c.Hosts[host].Machine
-		before := slices.DeleteFunc(slices.Clone(share.Checkers[checking:rank]), func(name string) bool { return name == own })
-		return own == share.Checkers[rank] || len(before) >= keepers
+		keepers := slices.DeleteFunc(slices.Clone(ahead), func(name string) bool { return name == own })
+		return own == share.Checkers[rank] || len(keepers) >= mirror.Keepers
 	})
 }
 

@@ -33,3 +33,20 @@ func TestEachLogHasTwoKeepersOnOtherMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckerThatWasPassedOverKeepsLogsWhenItReturns(t *testing.T) {
+	c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 5, Layout: deploy.HostLayout, Hosts: 5, Port: 7000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for id := range c.Hosts {
+		c.Hosts[id].Machine = fmt.Sprint("m", id)
+	}
+	share := verdict.Shares(c)[0]
+	others := slices.DeleteFunc(slices.Clone(share.Hosts), func(host int) bool { return c.Hosts[host].Machine == share.Checkers[1] })
+	for _, checking := range []int{1, 2} {
+		if got := exposedHosts(c, share, checking, 1); !slices.Equal(got, others) {
+			t.Errorf("after a report of rank %d, the second checker keeps %v, not %v", checking, got, others)
+		}
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"net"
 	"os"
 	"slices"
@@ -30,6 +29,8 @@ const (
 	// A stream ends after hostSilence without a byte, or after starveTime without a message from its sender.
 	hostSilence = 2 * time.Second
 	starveTime  = time.Second
+	// lingerTime is how long a stream goes on that is no longer wanted.
+	lingerTime = hostSilence + time.Second
 	// adviseEvery is the longest time between two pieces of advice, and upkeepEvery that between two calls of Upkeep.
 	adviseEvery = time.Second
 	upkeepEvery = 250 * time.Millisecond
@@ -53,11 +54,15 @@ type Keeper struct {
 	client  atomic.Pointer[admin.Client]
 	copiers map[int]*Copier // by host
 	streams map[int]func()  // by host: ends its streams, and waits for that
+
+	unwanted  map[int]time.Time // by host: since when its stream has lingered
+	isPartial atomic.Bool       // some host of the share is not wanted
 }
 
 // OpenKeeper takes over a machine's copies of a share. It streams nothing before Keep. One goroutine calls its methods.
 func OpenKeeper(c *deploy.Cluster, machine string, share verdict.Share, room *Room, log *slog.Logger) (*Keeper, error) {
 	k := &Keeper{cluster: c, share: share, room: room, log: log, copiers: map[int]*Copier{}, streams: map[int]func(){}}
+	k.unwanted = map[int]time.Time{}
 	k.others = slices.DeleteFunc(slices.Clone(share.Checkers), func(name string) bool { return name == machine })
 	task := Task{
 		Dir: c.Dir, Share: share.ID, Retain: cmp.Or(c.RetainMiB<<20, wal.DefaultRetain),
@@ -91,19 +96,28 @@ func OpenKeeper(c *deploy.Cluster, machine string, share verdict.Share, room *Ro
 	return k, nil
 }
 
-// Keep streams these hosts of the share from now on, and no others. It reaches them with a client.
+// Keep streams these hosts of the share from now on, and reaches them with a client. The caller repeats it.
+// Any other stream lingers until a later call. By then it has shown whether its host was still alive, the next keeper has
+// had time to begin, and the streams that stay have been told to do without its messages.
 func (k *Keeper) Keep(hosts []int, client *admin.Client) {
 	k.client.Store(client)
-	// A thin stream needs the others' messages, and would starve without them. So if one stream ends, all do.
-	isUnwanted := func(host int) bool { return !slices.Contains(hosts, host) }
-	if slices.ContainsFunc(slices.Collect(maps.Keys(k.streams)), isUnwanted) {
-		k.Close()
-	}
+	k.isPartial.Store(len(hosts) < len(k.copiers))
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
 	for host, copier := range k.copiers {
-		if isUnwanted(host) {
+		switch stop := k.streams[host]; {
+		case slices.Contains(hosts, host):
+			delete(k.unwanted, host)
+			if stop == nil {
+				k.streams[host] = k.start(copier)
+			}
+		case stop == nil:
 			copier.Retire()
-		} else if k.streams[host] == nil {
-			k.streams[host] = k.start(copier)
+		case k.unwanted[host].IsZero():
+			k.unwanted[host] = time.Now()
+		case time.Since(k.unwanted[host]) >= lingerTime:
+			stopping.Go(stop)
+			delete(k.streams, host)
 		}
 	}
 }
@@ -255,7 +269,7 @@ func (k *Keeper) isThin() bool {
 			return false
 		}
 	}
-	return true
+	return !k.isPartial.Load()
 }
 
 // receive stores a stream from one generation of a host until it ends, and reports whether it was the host's end that did.

@@ -31,7 +31,7 @@ func (h *host) serve() (address string, streams *atomic.Int32) {
 }
 
 // A stand-in that hands a share back goes on with one host, whose stream was thin. It no longer gets the messages
-// that such a stream names, so Keep must have ended that stream when it returns.
+// that such a stream names, so that stream must be whole by then. It must not end, or it would not show where a log was cut.
 func TestAStreamIsNotLeftThinWhenTheOthersEnd(t *testing.T) {
 	hosts := machine(t)
 	checker := machine(t)
@@ -55,13 +55,16 @@ func TestAStreamIsNotLeftThinWhenTheOthersEnd(t *testing.T) {
 			}
 		}
 	}
+	statusOf := func(host int) (status mirror.Status) {
+		parts, err := mirror.Parts(mirror.Files(checker), 0, host)
+		if must(t, err); len(parts) > 0 {
+			status, _ = parts[0].Status() // a damaged one is not live
+		}
+		return status
+	}
 	reaches := func(host int, clock uint64) func() bool {
 		return func() bool {
-			parts, err := mirror.Parts(mirror.Files(checker), 0, host)
-			if must(t, err); len(parts) == 0 {
-				return false
-			}
-			status, _ := parts[0].Status() // a damaged one is not live
+			status := statusOf(host)
 			return status.State == mirror.Live && status.Clock >= clock
 		}
 	}
@@ -70,12 +73,17 @@ func TestAStreamIsNotLeftThinWhenTheOthersEnd(t *testing.T) {
 	await("the sender's copy was live", reaches(1, clock.Load()))
 
 	before := streams.Load()
-	k.Keep([]int{0}, client)
-	await("the reader's stream began again", func() bool { return streams.Load() > before })
+	await("the sender's stream ended", func() bool {
+		k.Keep([]int{0}, client)
+		return statusOf(1).State != mirror.Live
+	})
 	body := strings.Repeat("message", 1000)
 	reader.source.Received(0, body)
 	reader.block("before " + body + " after")
 	await("the copy had a message that no sender had offered", reaches(0, clock.Load()))
+	if streams.Load() != before {
+		t.Error("the reader's stream ended, though it was still wanted")
+	}
 }
 
 func TestAKeeperLeavesAMachineThatIsReplacedWhileItRuns(t *testing.T) {

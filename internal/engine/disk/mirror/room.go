@@ -13,7 +13,7 @@ import (
 )
 
 // A machine's copies have a budget: half of the disk that they, its hosts and nobody take, or less if the hosts' state
-// needs more. With a disk budget for each host, they get a third as much as the hosts together.
+// needs more. With a disk budget for each host, they get a third as much as the hosts together, for each keeper that a log has.
 const (
 	// The hosts need stateRoom times the size of their state.
 	stateRoom = 3
@@ -23,10 +23,14 @@ const (
 	measureEvery = time.Second
 )
 
+// Keepers is how many other machines keep each host's log, if there are so many. Its end then outlives the host's machine and one more.
+const Keepers = 2
+
 // Room judges how short of disk a machine's copies are.
 type Room struct {
 	cluster *deploy.Cluster
 	hosts   []int
+	keepers int64 // of each log
 
 	mu       sync.Mutex
 	copiers  []*Copier
@@ -36,7 +40,12 @@ type Room struct {
 
 // NewRoom makes a machine's.
 func NewRoom(c *deploy.Cluster, machine string) *Room {
-	return &Room{cluster: c, hosts: c.HostsOf(machine)}
+	others := map[string]bool{}
+	for _, host := range c.Hosts {
+		others[host.Machine] = true
+	}
+	delete(others, machine)
+	return &Room{cluster: c, hosts: c.HostsOf(machine), keepers: int64(min(max(len(others), 1), Keepers))}
 }
 
 func (r *Room) add(c *Copier) {
@@ -73,7 +82,7 @@ func (r *Room) measure() Pressure {
 	}
 	budget := max(min(all/2, all-stateRoom*state), all/leastShare)
 	if r.cluster.DiskMiB > 0 {
-		budget = min(budget, r.cluster.DiskMiB<<20*int64(len(r.hosts))/3)
+		budget = min(budget, r.cluster.DiskMiB<<20*int64(len(r.hosts))*r.keepers/3)
 	}
 	switch {
 	case free < all/reserveShare:

@@ -1,10 +1,12 @@
 package mirror_test
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 )
 
@@ -24,5 +26,25 @@ func TestCopiesStayWithinAThirdOfTheHostsDiskBudgets(t *testing.T) {
 	k.pressure = mirror.Short
 	if h.write(4*retain, k.check); k.Size() > budget {
 		t.Errorf("the copies take %d bytes of %d", k.Size(), budget)
+	}
+}
+
+func TestTheCopiesBudgetGrowsWithTheSecondKeeper(t *testing.T) {
+	h, k := pair(t, 0)
+	h.write(4*retain, k.pump)
+	for machines, want := range map[int]mirror.Pressure{2: mirror.Short, 3: mirror.Tight} {
+		c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: machines, Layout: deploy.HostLayout, Hosts: machines, Port: 7000})
+		must(t, err)
+		for id := range c.Hosts {
+			c.Hosts[id].Machine = fmt.Sprint("m", id)
+		}
+		c.Dir = k.cluster.Dir
+		c.DiskMiB = 2 * k.Size() >> 20
+		room := mirror.NewRoom(c, "m1")
+		_, err = mirror.OpenKeeper(c, "m1", verdict.Share{Hosts: []int{0}}, room, slog.New(slog.DiscardHandler))
+		must(t, err)
+		if got := room.Pressure(); got != want {
+			t.Errorf("on %d machines, copies of half a host's budget give the pressure %d, not %d", machines, got, want)
+		}
 	}
 }

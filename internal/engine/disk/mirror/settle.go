@@ -76,13 +76,14 @@ func (c *Copier) settle(keepers []fs.FS) error {
 
 // awaitsNotice reports whether to ask again later, since another keeper still takes its stream of a branch that the host has left
 // for live. Until that stream ends, its part may grow, and does not say whether it was live to the last.
+// That is so even if this keeper's own was: a replaced machine runs on, and each keeper leaves it at another moment.
 func (c *Copier) awaitsNotice(found []elsewhere) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	isOpen := func(part elsewhere) bool {
 		return part.status.State == Live && part.status.HeardBranch != c.grant.Branch
 	}
-	if c.patience == 0 || c.awaited >= noticeTries || !slices.ContainsFunc(found, isOpen) {
+	if c.awaited >= noticeTries || !slices.ContainsFunc(found, isOpen) {
 		return false
 	}
 	c.awaited++

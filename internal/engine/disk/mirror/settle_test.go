@@ -171,3 +171,20 @@ func TestANewKeeperWaitsForAStandInThatStillHoldsTheOldStream(t *testing.T) {
 		})
 	}
 }
+
+// Keepers hear at different moments that a running machine has been replaced, and the later one has more of its log.
+func TestAKeeperThatWasLiveWaitsForALongerStreamToEnd(t *testing.T) {
+	h, k, standIn := withStandIn(t)
+	k.hangUp(true)
+	h.block("after the first keeper left")
+	standIn.pump()
+	h.loseDisk()
+	k.subscribe()
+	k.pump()
+	standIn.hangUp(true)
+	k.pump()
+	last := expect(t, k, mirror.Sealed, mirror.Sealed, mirror.Live)[1]
+	if !last.WasLive || !slices.Contains(last.chunks, "after the first keeper left") {
+		t.Errorf("nothing shows where the old log ended: %+v", last.Status)
+	}
+}
