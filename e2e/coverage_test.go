@@ -13,7 +13,7 @@ func TestAnUncoveredDesignIsRefusedButItsClusterRestarts(t *testing.T) {
 	t.Parallel()
 	dir := design(t, "../designs/tickets")
 	edit(t, filepath.Join(dir, "tickets.tla"), "@durable @status", "@status")
-	edit(t, filepath.Join(dir, "tickets.cfg"), "MaxCrashes = 1", "")
+	edit(t, filepath.Join(dir, "tickets.cfg"), "MaxCrashes = 1", "MaxBreaks = 1")
 	if out, _ := instep(t, 3, "up", dir, "--dir", filepath.Join(t.TempDir(), "new")); !strings.Contains(string(out), "`CONSTANT MaxCrashes = 1` to tickets.cfg") {
 		t.Errorf("up said %s", out)
 	}

@@ -80,6 +80,7 @@ func Find(p *project.Project, design *ir.Design, checks []Evidence) (*Report, er
 	f.findRestarts(placed, checks)
 	f.findLostDisks(placed, checks)
 	f.findUnspent(checks)
+	f.findBreaks(placed, checks)
 	for _, p := range promise.Find(design, placed, slices.ContainsFunc(checks, func(c Evidence) bool { return c.liveness })) {
 		f.add(p.Pos, p.Name, p.Message, p.Hint)
 	}

@@ -1,18 +1,18 @@
 package build
 
 import (
-	"errors"
 	"slices"
 	"testing"
-
-	"instep/internal/selftest/known"
 )
 
 func TestSomeCheckMustBreakAConnection(t *testing.T) {
-	p := variant(t, "MaxCrashes = 1", `MaxCrashes = 1 Urgent = {"a"}`)
-	var wrong error
-	if got, _ := holes(t, Options{Project: p}); !slices.Contains(got, "broken connection on clients") {
-		wrong = errors.New("the gate passed a design in whose checks no connection breaks")
+	for bounds, want := range map[string][]string{
+		`Urgent = {"a"}`:               {"broken connection on clients"},
+		`MaxBreaks = 0`:                {"broken connection on clients"},
+		`Urgent = {"a"} MaxBreaks = 1`: nil,
+	} {
+		if got, _ := holes(t, Options{Project: variant(t, "MaxCrashes = 1", "MaxCrashes = 1 "+bounds)}); !slices.Equal(got, want) {
+			t.Errorf("with %s the holes are %q, and not %q", bounds, got, want)
+		}
 	}
-	known.Issue(t, "a-connection-breaks-without-a-restart", wrong)
 }

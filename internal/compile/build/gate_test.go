@@ -94,6 +94,7 @@ var patient = []string{"await ~PortIsOpen(clients[1], n)", "await ~PortIsOpen(cl
 var pipelined = []string{"PortSend(clients[1], n, 1, 0)", "PortSend(PortSend(clients[1], n, 1, 0), n, 2, 0)"}
 
 func TestWhatChecksMustCover(t *testing.T) {
+	const unbroken = "broken connection on clients"
 	for name, c := range map[string]struct{ edits, want []string }{
 		"nothing is left out": {},
 		"a clock's bound":     {lateReset, []string{"take: if clock[self] > 500"}},
@@ -112,20 +113,20 @@ func TestWhatChecksMustCover(t *testing.T) {
 		"ghosts and assertions": {edits: append(before("seen := Larger(0, 1 + last); if (last > 9) { seen := 1; }; assert Larger(last, -1) = last;"),
 			"ref clock[_])", "ref clock[_], ref seen)", "ref clocks[_])", "ref clocks[_], ref seen)")},
 		"a request that is only dropped":      {edits: []string{"last := last +", "if (r.body = 0) { last := last +", "last]; }", "last]; }; }"}},
-		"no budget":                           {[]string{" MaxCrashes = 1", ""}, []string{"restart of S"}},
-		"no fault in all":                     {[]string{"MaxCrashes = 1", "MaxCrashes = 1 MaxFaults = 0"}, []string{"restart of S"}},
-		"no node may fail":                    {[]string{"MaxCrashes = 1", "MaxCrashes = 1 MayFail <- Never"}, []string{"restart of S", "m.cfg: fault Crash"}},
+		"no budget":                           {[]string{" MaxCrashes = 1", ""}, []string{"restart of S", unbroken}},
+		"no fault in all":                     {[]string{"MaxCrashes = 1", "MaxCrashes = 1 MaxFaults = 0"}, []string{"restart of S", unbroken}},
+		"no node may fail":                    {[]string{"MaxCrashes = 1", "MaxCrashes = 1 MayFail <- Never"}, []string{"restart of S", "m.cfg: fault Crash", unbroken}},
 		"a constraint against faults":         {[]string{"MaxCrashes = 1", "MaxCrashes = 1\nCONSTRAINT NoFault"}, []string{"restart of S", "m.cfg: fault Crash"}},
 		"a budget that one node cannot spend": {[]string{"MaxCrashes = 1", "MaxCrashes = 1 MaxWipes = 1"}, []string{"m.cfg: fault Wipe"}},
 		"no property":                         {[]string{"INVARIANTS Distinct Sorted", ""}, []string{"property"}},
 		"a property of the constants":         {[]string{"Distinct Sorted", "Trivial"}, []string{"property"}},
 		"a restart where nothing is checked": {[]string{" MaxCrashes = 1", "", "[constants]", "[[check]]\n[[check]]\nconfig = 'bare.cfg'\n[constants]"},
-			[]string{"restart of S"}},
+			[]string{"restart of S", unbroken}},
 		"batches of one": {slices.Concat(batched, patient), []string{"batch from batch"}},
 		"batches of two": {edits: slices.Concat(batched, pipelined)},
 		"a bound of one on batches": {slices.Concat(batched, pipelined, []string{"MaxCrashes = 1", "MaxCrashes = 1 MaxBatch = 1"}),
 			[]string{"batch from batch"}},
-		"an unrelated module": {[]string{"[constants]", "[[check]]\nmodule = 'other.tla'\n[constants]"}, []string{"property", "restart of S", "N: step take"}},
+		"an unrelated module": {[]string{"[constants]", "[[check]]\nmodule = 'other.tla'\n[constants]"}, []string{"property", "restart of S", unbroken, "N: step take"}},
 		"random walks":        {append([]string{"[constants]", "[[check]]\nwalks = 200\n[constants]"}, lateReset...), []string{"take: if clock[self] > 500"}},
 	} {
 		t.Run(name, func(t *testing.T) {
