@@ -17,3 +17,5 @@ In the second it is lost, and the library resends. The survivors have the same s
 None was built. What works is on the client's side: `ONCE`, or the settings in docs/store.md.
 
 **Test.** `TestAnIncrementWhoseReplyIsLostAppliesOnce` in e2e. Its case with go-redis's defaults is expected to fail, and is skipped when it does. The one with `MaxRedirects: -1` passes.
+
+A pipeline of redis-py's asyncio client also [resends writes that were answered](bug-a-lull-makes-asyncio-pipelines-lose-writes.md), which can undo later ones.

@@ -49,7 +49,7 @@ func from(t *testing.T, release string, opts mixed.Options) *mixed.Report {
 }
 
 func TestEarlierStoresPassTheCheckOfAnUpgrade(t *testing.T) {
-	for _, release := range []string{"0.3.0", "262fd4c"} {
+	for _, release := range []string{"0.3.0", "262fd4c", "0.4.0"} {
 		t.Run(release, func(t *testing.T) {
 			if report := from(t, release, mixed.Options{Effort: *effort}); report.Verdict != explore.OK {
 				t.Errorf("the check gives %s", report.Result)

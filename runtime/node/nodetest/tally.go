@@ -91,9 +91,9 @@ func Design(size int, link string) *node.Design {
 		Schema:   s,
 		Settings: []node.Settings{Net: {Capacity: 4}, Port: {Protocol: "tally"}, Tick: {Period: 10 * time.Millisecond}, Boot: {}},
 		Roles: []node.Role{{
-			Processes: 1,
-			Reads:     []node.Vars{stepServe: varTotal | node.Flushed},
-			Branches:  [][]node.Vars{stepServe: {varTotal | node.Flushed, 0, varTotal}},
+			Processes: 1, ReadsBoot: true,
+			Reads:    []node.Vars{stepServe: varTotal | node.Flushed},
+			Branches: [][]node.Vars{stepServe: {varTotal | node.Flushed, 0, varTotal}},
 		}},
 		New: func(i int) node.Machine {
 			return &Tally{self: int64(i + 1), reliable: link == node.KindReliable, Seen: make([]int64, size)}
