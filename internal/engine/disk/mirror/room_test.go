@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
+	"instep/internal/selftest/known"
 )
 
 func TestCopiesStayWithinAThirdOfTheHostsDiskBudgets(t *testing.T) {
@@ -47,4 +49,17 @@ func TestTheCopiesBudgetGrowsWithTheSecondKeeper(t *testing.T) {
 			t.Errorf("on %d machines, copies of half a host's budget give the pressure %d, not %d", machines, got, want)
 		}
 	}
+}
+
+func TestACopyBeyondItsBudgetOutlivesItsHostsDisk(t *testing.T) {
+	h, k := pair(t, 0)
+	k.pressure = mirror.Short
+	h.write(4*retain, k.check)
+	h.loseDisk()
+	k.subscribe()
+	var wrong error
+	if expect(t, k, mirror.Sealed, mirror.Live)[0].Lacking {
+		wrong = errors.New("no disk has the checkpoints from which a new check could follow the lost log")
+	}
+	known.Issue(t, "copies-beyond-their-budget-leave-a-gap", wrong)
 }
