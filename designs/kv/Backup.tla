@@ -123,10 +123,11 @@ OldPage(t, saved, added, i, n) ==
     }
 
     \* This is not a part of Answer, because a step that edits no table need not copy the values that it reads.
+    \* Nothing would end a backup for a connection whose closing has been read.
     macro AnswerBackup() {
         AwaitRead(TRUE);
         with (q = Head(reads), i = ToInt(q.cmd.args[1])) {
-            if (i = 0 /\ ~restore.loading) { BeginBackup(q.conn); };
+            if (i = 0 /\ ~restore.loading /\ q.conn \in DOMAIN conns) { BeginBackup(q.conn); };
             if (backup.conn = q.conn /\ i <= backup.pages) {
                 Respond(q, OldPage(table, saved, added, i % backup.pages, backup.pages));
                 if ((i + 1) % backup.pages = 0) { EndBackup(); };

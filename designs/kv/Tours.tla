@@ -64,6 +64,7 @@ BackupTours == {
     Tour(<<Asking(<<"fill">>)>>, <<[sweeps |-> 1] @@ Asking(<<"set", "set">>)>>),
     Tour(<<>>, <<Asking(<<"release">>), Piping(<<"hold", "hold", "get">>)>>),
     Tour(<<>>, <<[pipeline |-> 2] @@ AskingBoth(<<"hold", "page">>, <<"release">>)>>),
+    Tour(<<>>, <<[hangUps |-> TRUE] @@ Asking(<<"page">>)>>),
     Tour(<<>>, <<Piping(<<"hold", "large", "set">>)>>)}
 
 PipelineTours == {Tour(<<>>, stops) : stops \in {
