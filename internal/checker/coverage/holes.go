@@ -81,9 +81,7 @@ func Find(p *project.Project, design *ir.Design, checks []Evidence) (*Report, er
 	f.findLostDisks(placed, checks)
 	f.findUnspent(checks)
 	f.findBreaks(placed, checks)
-	for _, p := range promise.Find(design, placed, slices.ContainsFunc(checks, func(c Evidence) bool { return c.liveness })) {
-		f.add(p.Pos, p.Name, p.Message, p.Hint)
-	}
+	f.findPromises(placed, checks)
 	f.findBranches()
 	return f.waive(), nil
 }
@@ -149,6 +147,17 @@ func (f *finder) findRestarts(placed *layout.Layout, checks []Evidence) {
 			f.add(role.Processes[0].Pos, "restart of "+role.Name,
 				fmt.Sprintf("no check restarted a node of %s, which then forgets all that is not marked @durable", role.Name), hint)
 		}
+	}
+}
+
+func (f *finder) findPromises(placed *layout.Layout, checks []Evidence) {
+	var models []promise.Model
+	for _, c := range checks {
+		models = append(models, c.promises)
+	}
+	liveness := slices.ContainsFunc(checks, func(c Evidence) bool { return c.liveness })
+	for _, p := range slices.Concat(promise.Find(f.design, placed, liveness, models...), promise.Replaced(f.design, f.project.Settings)) {
+		f.add(p.Pos, p.Name, p.Message, p.Hint)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"instep/internal/checker/compiled"
+	"instep/internal/checker/promise"
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/model/eval"
@@ -22,6 +23,7 @@ type Probes struct {
 	events      []event        // by the number of the probe
 	constant    map[event]bool // what happens with no probe
 	faults      []event
+	promises    promise.Model
 }
 
 // event is something that a check may do. One of its fields is set.
@@ -61,6 +63,7 @@ func (p *Probes) enter(b compiled.Branch, _ bool) (bool, *ir.Expr) {
 // ProbeBranches puts a probe in each compiled branch of d, which is fresh from the lowering with config.
 func ProbeBranches(d *ir.Design, settings project.Settings, config string) *Probes {
 	p := &Probes{config: filepath.Base(config), constant: map[event]bool{}, liveness: d.Model.ChecksLiveness()}
+	p.promises = promise.OfModel(d, settings)
 	for _, property := range slices.Concat(d.Model.Invariants, d.Model.Properties) {
 		p.hasProperty = p.hasProperty || !eval.New(d).IsConstant(property.Expr)
 	}

@@ -3,19 +3,23 @@ package promise
 import (
 	"slices"
 
+	"instep/internal/checker/compiled"
+	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/model/layout"
 )
 
-// access is a send or a receive in one instance of a process.
+// access is a read or a write of a resource in one instance of a process.
 type access struct {
 	stmt    ir.Stmt
 	view    *ir.View
+	how     layout.View
 	process *ir.Process
-	id      value.Value
+	id      value.Value // value.None if the process's ids cannot be evaluated
 	node    node
 	key     value.Value // value.None if it depends on the state
+	written value.Value // likewise, for a write that carries no message
 }
 
 // node is the n-th of a role's.
@@ -24,66 +28,154 @@ type node struct {
 	n    int
 }
 
-// mayReach reports whether a can be of the mailbox at key. A send whose destination is not known is taken to go to others.
-func (a access) mayReach(key value.Value) bool {
-	if !a.key.IsNone() {
-		return value.Equal(a.key, key)
-	}
-	if key.Kind() == value.KindSeq && key.Len() == 2 {
-		key = key.Items()[0]
-	}
+func (a access) isOwn() bool { return !a.view.Standard }
+
+func (a access) isRead() bool {
 	_, isRead := a.stmt.(*ir.Read)
-	return value.Equal(key, a.id) == isRead
+	return isRead
 }
 
-func (l *link) findAccesses(placed *layout.Layout) {
+func (a access) pos() diag.Pos {
+	if read, ok := a.stmt.(*ir.Read); ok {
+		return compiled.Canonical(read.Pos)
+	}
+	return compiled.Canonical(a.stmt.(*ir.Write).Pos)
+}
+
+// sends reports whether a puts a message on a link.
+func (a access) sends() bool {
+	how := a.how.Access()
+	return !a.isRead() && how.Write != layout.NoWrite && (how.Index == layout.InValue || how.Index == layout.Mailbox)
+}
+
+// receives reports whether a takes a message from a link.
+func (a access) receives() bool {
+	return a.isRead() && (a.how == layout.Link || a.how == layout.ReliableLink)
+}
+
+// flags lists what a write to a timer or a toggle may write.
+func (a access) flags() []value.Value {
+	if a.written.IsNone() {
+		return []value.Value{value.True, value.False}
+	}
+	return []value.Value{a.written}
+}
+
+// owns reports whether key names a's instance, or one of its mailboxes.
+func (a access) owns(key value.Value) bool {
+	return value.Equal(key, a.id) || key.Kind() == value.KindSeq && key.Len() == 2 && value.Equal(key.Items()[0], a.id)
+}
+
+// isLikelyTo reports whether a send goes to key, if one whose destination is not known is taken to go to others.
+func (a access) isLikelyTo(key value.Value) bool { return !a.key.IsNone() || !a.owns(key) }
+
+// keys lists the keys of the initial value that a may use. An access without an index has the one key value.None.
+func (t *trial) keys(a access) []value.Value {
+	if !a.view.Indexed || a.id.IsNone() {
+		return []value.Value{value.None}
+	}
+	whole := t.initial
+	if t.Var.PerSelf {
+		whole, _ = whole.Get(a.id)
+	}
+	keys := domain(whole)
+	if !a.key.IsNone() {
+		return slices.DeleteFunc(keys, func(key value.Value) bool { return !value.Equal(key, a.key) })
+	}
+	if a.how.Access().Index != layout.AnyID && !a.sends() && slices.ContainsFunc(keys, a.owns) {
+		return slices.DeleteFunc(keys, func(key value.Value) bool { return !a.owns(key) })
+	}
+	return keys
+}
+
+// path lists the keys that lead from the resource's variable to the part which a uses.
+func (t *trial) path(a access, key value.Value) (path []value.Value) {
+	if t.Var.PerSelf {
+		path = append(path, a.id)
+	}
+	if a.view.Indexed {
+		path = append(path, key)
+	}
+	return path
+}
+
+// domain lists the keys of v, if that is a function.
+func domain(v value.Value) (keys []value.Value) {
+	if v.IsFunc() {
+		for i := range v.Len() {
+			keys = append(keys, v.Key(i))
+		}
+	}
+	return keys
+}
+
+func (t *trial) findAccesses(placed *layout.Layout) {
+	t.reached = map[diag.Pos]bool{}
 	for _, role := range placed.Roles {
 		for _, p := range role.Processes {
-			ids, err := l.machine.Const(p.IDs)
-			if err != nil {
-				continue
+			ids := []value.Value{value.None}
+			if set, err := t.machine.Const(p.IDs); err == nil {
+				ids = value.Keep(set).Items()
 			}
-			for n, id := range value.Keep(ids).Items() {
+			for n, id := range ids {
 				for _, step := range p.Steps {
-					l.findIn(step.Body, access{process: p, id: id, node: node{role, n}}, placed)
+					t.findIn(step.Body, access{process: p, id: id, node: node{role, n}}, placed)
 				}
 			}
 		}
 	}
 }
 
+// constant is the value of e in the instance of by, or value.None.
+func (t *trial) constant(e *ir.Expr, by access) value.Value {
+	if e == nil || by.id.IsNone() {
+		return value.None
+	}
+	return t.machine.ConstOf(e, by.process.Self, by.id)
+}
+
 // findIn adds the accesses of body that the instance of by can reach.
-func (l *link) findIn(body []ir.Stmt, by access, placed *layout.Layout) {
+func (t *trial) findIn(body []ir.Stmt, by access, placed *layout.Layout) {
 	for _, s := range body {
 		blocks := ir.Blocks(s)
-		if branch, ok := s.(*ir.If); ok {
-			if holds := l.machine.ConstOf(branch.Cond, by.process.Self, by.id); !holds.IsNone() && holds.Bool() {
+		switch s := s.(type) {
+		case *ir.Await:
+			if value.Equal(t.constant(s.Cond, by), value.False) {
+				return
+			}
+		case *ir.If:
+			if holds := t.constant(s.Cond, by); value.Equal(holds, value.True) {
 				blocks = blocks[:1]
-			} else if !holds.IsNone() {
+			} else if value.Equal(holds, value.False) {
 				blocks = blocks[1:]
 			}
 		}
 		for _, block := range blocks {
-			l.findIn(*block, by, placed)
+			t.findIn(*block, by, placed)
 		}
-		view, _ := ir.Access(s)
-		if view == nil || view.Var != l.Var {
-			continue
+		if view, _ := ir.Access(s); view != nil && view.Var == t.Var {
+			by.stmt = s
+			by.view = view
+			by.how = placed.ViewOf(view)
+			t.note(by)
 		}
-		how := placed.ViewOf(view).Access()
-		by.stmt = s
-		by.view = view
-		by.key = value.None
-		if index := ir.Operands(s)[0]; index != nil {
-			by.key = l.machine.ConstOf(index, by.process.Self, by.id)
-		}
-		isKnown := func(other access) bool {
-			return other.view == view && other.node == by.node && value.Equal(other.key, by.key)
-		}
-		if _, isRead := s.(*ir.Read); isRead && (how.Read == layout.Input || !l.Kind.IsLink()) && !slices.ContainsFunc(l.reads, isKnown) {
-			l.reads = append(l.reads, by)
-		} else if !isRead && how.Write > layout.Local && !slices.ContainsFunc(l.writes, isKnown) {
-			l.writes = append(l.writes, by)
-		}
+	}
+}
+
+// note adds a, unless its instance has an access that does the same.
+func (t *trial) note(a access) {
+	operands := ir.Operands(a.stmt)
+	a.key = t.constant(operands[0], a)
+	a.written = value.None
+	isLocal := !a.isRead() && a.how.Access().Write == layout.Local
+	if isLocal {
+		a.written = t.constant(operands[1], a)
+	}
+	t.reached[a.pos()] = true
+	isKnown := func(b access) bool {
+		return b.view == a.view && b.node == a.node && b.isRead() == a.isRead() && value.Equal(b.key, a.key) && (!isLocal || b.stmt == a.stmt)
+	}
+	if !slices.ContainsFunc(t.accesses, isKnown) {
+		t.accesses = append(t.accesses, a)
 	}
 }

@@ -1,0 +1,261 @@
+package promise
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"instep/internal/front/diag"
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/layout"
+)
+
+// maxStarts bounds the initial values that are tried for one resource.
+const maxStarts = 256
+
+// The messages of a trial. A macro can do nothing with them but keep and compare them.
+var (
+	first  = value.Model("first")
+	second = value.Model("second")
+)
+
+// trial is one resource whose macros are being judged.
+type trial struct {
+	*layout.Resource
+	design    *ir.Design
+	machine   *eval.Machine
+	accesses  []access
+	reached   map[diag.Pos]bool         // the statements of those
+	constants map[ir.Stmt][]value.Value // what named has found
+	initial   value.Value
+	outcome
+}
+
+// judge tries each access from each initial value.
+func (t *trial) judge() {
+	t.constants = map[ir.Stmt][]value.Value{}
+	starts, err := t.starts(t.Var, nil)
+	for _, a := range t.accesses {
+		if err != nil {
+			t.untried(a, "its initial value cannot be evaluated by itself")
+		}
+	}
+	for _, start := range starts {
+		t.initial = start[t.Var.Index]
+		for _, a := range t.accesses {
+			t.judgeAccess(a)
+		}
+	}
+}
+
+// judgeAccess runs the trial of a's view. Each way through it must end in a trial, or in untried.
+func (t *trial) judgeAccess(a access) {
+	keys := t.keys(a)
+	switch {
+	case a.id.IsNone():
+		t.untried(a, "the ids of "+a.process.Name+" are not known")
+	case a.view.Depth > 1:
+		t.untried(a, "it is mapped with several keys")
+	case len(keys) == 0 && (a.isRead() || a.key.IsNone()):
+		t.untried(a, "its initial value lacks the key that is used")
+	case t.Kind.IsLink() && a.how.Access().Index == layout.Mailbox && !a.view.Indexed:
+		t.untried(a, "it is not mapped with [_]")
+	case a.sends():
+		// A send is tried with each read that can take it.
+	case a.receives():
+		for _, key := range keys {
+			t.judgeMailbox(a, key)
+		}
+	case a.isOwn():
+		for _, key := range keys {
+			t.judgeAt(a, key)
+		}
+	}
+}
+
+// judgeAt is judgeAccess for an access that carries no message between nodes.
+func (t *trial) judgeAt(a access, key value.Value) {
+	switch a.how {
+	case layout.LinkLength:
+		t.judgeLength(a, key)
+	case layout.LinkEnabled:
+		t.judgeToggle(a, key)
+	case layout.Detector:
+		t.judgeDetector(a, key)
+	case layout.Timer:
+		t.judgeTimer(a, key)
+	case layout.Clock:
+		t.judgeClock(a, key)
+	case layout.Nonce:
+		t.judgeNonce(a, key)
+	case layout.External:
+		t.judgeChannel(a, key)
+	default:
+		t.untried(a, fmt.Sprintf("there is no trial for a %s", t.Kind))
+	}
+}
+
+// require notes a trial of a, which makes the promise p unless it passed. The name is completed with the resource's.
+func (t *trial) require(passed bool, a access, p Promise) {
+	p.Name += " on " + t.Var.Name
+	before, wasRun := t.passed[p.Name]
+	t.passed[p.Name] = passed && (before || !wasRun)
+	if passed {
+		return
+	}
+	p.Pos = a.view.Pos
+	if !slices.ContainsFunc(t.found, func(q Promise) bool { return q.Name == p.Name && q.write == p.write && q.isLiveness == p.isLiveness }) {
+		t.found = append(t.found, p)
+	}
+}
+
+// untried notes that a cannot be tried, unless its macro is a standard one.
+func (t *trial) untried(a access, reason string) {
+	if !a.isOwn() {
+		return
+	}
+	hint := t.standardHint(a)
+	if a.how == layout.External {
+		hint = "map it via a queue that keeps values as they are, with a constant initial value"
+	}
+	t.require(false, a, Promise{
+		Name: "untried macro", isUnsound: true, Hint: hint,
+		Message: fmt.Sprintf("nothing shows that the model of %s allows what the real one can do: %s", t.Var.Short, reason),
+	})
+}
+
+func (t *trial) standardHint(a access) string {
+	if a.how == layout.LinkEnabled {
+		return "let its macro read TRUE from a constant initial value"
+	}
+	return fmt.Sprintf("map it via %s, which EXTENDS Instep gives", a.how)
+}
+
+// starts extends each of the given states, or an empty one, with each initial value of v and of the variables that it reads.
+func (t *trial) starts(v *ir.Var, states []eval.State) (all []eval.State, err error) {
+	if states == nil {
+		states = []eval.State{make(eval.State, len(t.design.Vars))}
+		eval.Unset(states[0])
+	}
+	if !states[0][v.Index].IsNone() {
+		return states, nil
+	}
+	earlier := ir.Mentions(v.Init)
+	if v.Init == nil || slices.ContainsFunc(earlier, func(w *ir.Var) bool { return w.Index >= v.Index }) {
+		return nil, errors.New("no initial value")
+	}
+	for _, w := range earlier {
+		if states, err = t.starts(w, states); err != nil {
+			return nil, err
+		}
+	}
+	for _, state := range states {
+		initial, err := t.machine.Formula(eval.Term{Expr: v.Init}).Value(state, nil)
+		if err != nil {
+			return nil, err
+		}
+		if !v.InitIn {
+			initial = value.Set(initial)
+		}
+		if initial.Kind() != value.KindSet || initial.Len() == 0 || len(all)+initial.Len() > maxStarts {
+			return nil, errors.New("no initial values, or too many")
+		}
+		for _, x := range initial.Items() {
+			all = append(all, slices.Clone(state))
+			all[len(all)-1][v.Index] = x
+		}
+	}
+	return all, nil
+}
+
+// lacksConstant reports whether the resource's initial value or macros need a constant that has no value.
+func (t *trial) lacksConstant() (lacks bool) {
+	vars := []*ir.Var{t.Var}
+	visit := func(e *ir.Expr) {
+		lacks = lacks || e.Op == ir.OpCall && e.Def.Constant && e.Def.Body == nil
+		if e.Var != nil && !slices.Contains(vars, e.Var) {
+			vars = append(vars, e.Var)
+		}
+	}
+	for i := 0; i < len(vars); i++ {
+		ir.Reach(visit, vars[i].Init)
+	}
+	for _, a := range t.accesses {
+		_, model := ir.Access(a.stmt)
+		ir.ReachStmts(model, visit)
+	}
+	return lacks
+}
+
+// named lists the constants with which the macros of some accesses compare anything. One that keeps an opaque message can still change these.
+func (t *trial) named(accesses ...access) (all []value.Value) {
+	for _, a := range accesses {
+		if _, isKnown := t.constants[a.stmt]; !isKnown && a.isOwn() {
+			t.constants[a.stmt] = t.constantsOf(a)
+		}
+		all = append(all, t.constants[a.stmt]...)
+	}
+	return all
+}
+
+func (t *trial) constantsOf(a access) (all []value.Value) {
+	_, model := ir.Access(a.stmt)
+	ir.ReachStmts(model, func(e *ir.Expr) {
+		if e.Op != ir.OpEq && e.Op != ir.OpNe && e.Op != ir.OpIn && e.Op != ir.OpNotIn {
+			return
+		}
+		for _, side := range e.Args {
+			v := t.constant(side, a)
+			if v.IsNone() {
+				continue
+			}
+			all = append(all, v)
+			if v.Kind() == value.KindSet {
+				all = append(all, v.Items()[:min(v.Len(), 8)]...)
+			}
+		}
+	})
+	return all
+}
+
+// alters reports whether a read gives something in one of the states, but never the message that waits there.
+func (t *trial) alters(states []value.Value, read access, key, message value.Value) bool {
+	return !t.gives(states, read, key, message) && len(t.run(states, read, key, message, func(value.Value) bool { return true })) > 0
+}
+
+// write gives the states after a value is written in one of the given states.
+func (t *trial) write(states []value.Value, a access, key, message value.Value) []value.Value {
+	if a.how.Access().Index == layout.InValue {
+		message = value.Func([]value.Value{value.String("body"), value.String("to")}, []value.Value{message, value.Set(key)})
+		key = value.None
+	}
+	return t.run(states, a, key, message, func(value.Value) bool { return true })
+}
+
+// read gives the states after the message is read in one of the given states.
+func (t *trial) read(states []value.Value, a access, key, message value.Value) []value.Value {
+	return t.run(states, a, key, message, func(yielded value.Value) bool { return !yielded.IsNone() && value.Equal(yielded, message) })
+}
+
+// gives reports whether a read can give the answer in one of the given states.
+func (t *trial) gives(states []value.Value, a access, key, answer value.Value) bool {
+	return len(t.read(states, a, key, answer)) > 0
+}
+
+func (t *trial) run(states []value.Value, a access, key, arg value.Value, keep func(yielded value.Value) bool) (next []value.Value) {
+	macro := t.machine.Macro(a.stmt, a.process, a.id)
+	for _, state := range states {
+		// A way through the macro that fails shows nothing that a real resource does.
+		_ = macro.Run(key, state, arg, func(after, yielded value.Value) {
+			if keep(yielded) {
+				next = append(next, value.Keep(after))
+			}
+		})
+	}
+	return next
+}
+
+// start is the state from which each trial begins.
+func (t *trial) start() []value.Value { return []value.Value{t.initial} }
