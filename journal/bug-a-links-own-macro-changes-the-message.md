@@ -6,4 +6,4 @@ Found by an independent tester (a model) of the fault model.
 - **Cause.** The gate tries a macro on two opaque messages. It ignored a macro that failed on them, and never required that a message can be read as it was written.
 - **Fix.** That is now the hole `changed messages on NAME`. The gate did not try a design's own timers, clocks and nonces at all. It now requires that a timer's first read can give both answers, that a clock can give 0, and that the second nonce can be above or below the first.
 - **Test.** `TestAMacroMayPromiseNoMoreThanItsLink`, `TestTimersClocksAndNoncesPromiseNoMoreThanRealOnes`.
-- **Cost.** A macro that only looks into messages, say to drop some, needs a waiver too. So does the corpus's `raftkvs`, whose clients never time out in its model. These are trials and no proof: a macro that changes only the message 5 is left to `verify`.
+- **Cost.** A macro that only looks into messages, say to drop some, needs a waiver too. So does the corpus's `raftkvs`, whose clients never time out in its model. The gate still [skipped some macros](bug-the-gate-skips-a-macro-that-it-cannot-try.md).
