@@ -1,10 +1,9 @@
 package audit
 
 import (
-	"net"
 	"slices"
-	"strconv"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -45,7 +44,13 @@ func takePorts(n int) (first int, ok bool) {
 	return 0, false
 }
 
+// canListen only binds. A socket that listened would keep the port for as long as a child that is being started shared it.
 func canListen(port int) bool {
-	l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-	return err == nil && l.Close() == nil
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = syscall.Close(fd) }()
+	return syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil &&
+		syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}) == nil
 }

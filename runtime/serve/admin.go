@@ -18,6 +18,7 @@ import (
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/versions"
 )
 
@@ -26,7 +27,7 @@ const maxAdminBody = 128 << 20 // a version of a design, with its binary
 func (s *server) openAdmin() error {
 	c := s.config.Cluster
 	addr := c.Hosts[s.config.Host].Admin
-	listener, err := net.Listen("tcp", s.listenAddr(addr))
+	listener, err := kernel.Listen(s.listenAddr(addr))
 	if err != nil {
 		return err
 	}

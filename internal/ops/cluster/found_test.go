@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/machine"
 	"instep/internal/selftest/porttest"
 	"instep/runtime/node"
@@ -51,7 +51,7 @@ func awaitMessage(t *testing.T, f *Folder, host int, text string) (said string) 
 func TestABusyPortForPeersDoesNotCostTheFounding(t *testing.T) {
 	t.Parallel()
 	f := planned(t, func(*deploy.Host) {})[0]
-	other := must(net.Listen("tcp", f.Hosts[0].Peer))
+	other := must(kernel.Listen(f.Hosts[0].Peer))
 	supervise(f, "m0", "--found")
 	awaitMessage(t, f, 0, "address already in use")
 	noError(t, other.Close())

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"instep/internal/compile/build"
 	"instep/internal/engine/clients/quota"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/machine"
 	"instep/internal/model/project"
 	"instep/runtime/schema"
@@ -86,7 +86,7 @@ const lastDefaultPort = 30000
 
 func portsFree(first, count int) error {
 	for port := first; port < first+count; port++ {
-		l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		l, err := kernel.Listen("127.0.0.1:" + strconv.Itoa(port))
 		if err != nil {
 			return fmt.Errorf("the cluster needs ports %d to %d; choose others with --port: %w", first, first+count-1, err)
 		}

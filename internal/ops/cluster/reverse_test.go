@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 	"instep/internal/model/project"
 	"instep/internal/selftest/porttest"
 )
@@ -146,7 +146,7 @@ func TestACopyOfAnEarlierReleasesFolderLeavesItsHostsAlone(t *testing.T) {
 	age(t, p.Binary(), p.DesignDir())
 	before := p.versions().Installed()
 	// All that shows of such a host is that it listens.
-	live := must(net.Listen("tcp", p.Hosts[0].Admin))
+	live := must(kernel.Listen(p.Hosts[0].Admin))
 	p.change(purseDesign(t, inCents), false, "another copy")
 	if p.versions().Installed() != before {
 		t.Error("the design was changed")
@@ -161,7 +161,7 @@ func TestAnotherClusterOnAnEarlierReleasesPortsIsNotTakenForIt(t *testing.T) {
 	age(t, p.Binary(), p.DesignDir())
 	for id, runs := range map[string]bool{p.ID: true, "another": false} {
 		guard := admin.Guard(&deploy.Cluster{ID: id}, 0, nil, http.NotFoundHandler())
-		server := &httptest.Server{Listener: must(net.Listen("tcp", p.Hosts[0].Admin)), Config: &http.Server{
+		server := &httptest.Server{Listener: must(kernel.Listen(p.Hosts[0].Admin)), Config: &http.Server{
 			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Header.Get("Authorization") != "" {
 					t.Error("the listener was sent the token")

@@ -2,6 +2,7 @@
 //
 // Finding a run free is not enough: a test that kills its cluster frees the run
 // for a while. So the port before each run is a guard, which is held to the test's end.
+// A test that listens on one of its ports, and needs that again, must use kernel.Listen.
 package porttest
 
 import (
@@ -9,6 +10,8 @@ import (
 	"net"
 	"strconv"
 	"testing"
+
+	"instep/internal/engine/process/kernel"
 )
 
 // Each is the number of ports in a run.
@@ -46,5 +49,5 @@ func free(first int) bool {
 }
 
 func listen(port int) (net.Listener, error) {
-	return net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+	return kernel.Listen("127.0.0.1:" + strconv.Itoa(port))
 }

@@ -26,6 +26,7 @@ import (
 
 	"instep/internal/engine/clients/balance"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 	"instep/runtime/wire"
 )
 
@@ -150,7 +151,7 @@ func Spread(t *Table, c *deploy.Cluster, host int, addr string, own func() Ailme
 		return nil, err
 	}
 	g := &Gossip{table: t, self: host, stop: make(chan struct{}), load: make(chan balance.Report, 1), loads: make([]atomic.Pointer[heard], len(c.Hosts))}
-	g.socket, err = net.ListenUDP("udp", at)
+	g.socket, err = kernel.ListenUDP(at)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +185,7 @@ func (g *Gossip) followSecret() {
 // Close stops the exchange.
 func (g *Gossip) Close() {
 	close(g.stop)
-	_ = g.socket.Close()
+	_ = kernel.CloseUDP(g.socket)
 	g.done.Wait()
 }
 

@@ -14,6 +14,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"instep/internal/engine/process/kernel"
 )
 
 // Epoll is the kernel's TCP. Sockets are registered once, edge-triggered, so a
@@ -114,6 +116,9 @@ func (e *Epoll) watch(fd int, s socket, mask uint32) error {
 
 func (e *Epoll) forget(fd int) {
 	if fd < len(e.sockets) {
+		if _, listens := e.sockets[fd].(*listener); listens {
+			_ = kernel.StopListening(fd) // closing does the same, only later
+		}
 		e.sockets[fd] = nil
 	}
 	// A child between fork and exec shares the socket, so closing alone may not unregister it.

@@ -1,4 +1,4 @@
-// Package kernel has the calls on files that package os lacks. Like those of os, each is made again if a signal interrupts it.
+// Package kernel has the calls on files and sockets that packages os and net lack. Like those of os, each on a file is made again if a signal interrupts it.
 package kernel
 
 import (
