@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/internal/model/fault"
 	"instep/internal/model/layout"
 )
@@ -31,6 +33,48 @@ func (f *finder) findLostDisks(placed *layout.Layout, checks []Evidence) {
 			require("Rollback", "an old")
 		}
 	}
+}
+
+// findFoundings notes the boots that start blank somewhere in each check. A new cluster's all start founded.
+func (f *finder) findFoundings(placed *layout.Layout, checks []Evidence) {
+	for _, role := range placed.Roles {
+		for _, v := range standardBoots(role.Processes) {
+			if !role.Processes[0].Placed && !slices.ContainsFunc(checks, func(c Evidence) bool { return slices.Contains(c.founded, v.Name) }) {
+				f.add(v.Pos, "founding of "+v.Name,
+					fmt.Sprintf(`the nodes of a new cluster all read "founded" from %s, but no check started so`, v.Short),
+					"let it start as Boots(ids) in "+f.config(checks))
+			}
+		}
+	}
+}
+
+// foundedBoots names the boots of a model that can start as those of a new cluster.
+func foundedBoots(d *ir.Design) (names []string) {
+	isOther := func(end value.Value) bool {
+		return !end.IsRecord() || !value.Equal(end.Field("state"), value.String("founded"))
+	}
+	isFounded := func(boot value.Value) bool {
+		return !isOther(boot) || boot.IsFunc() && !slices.ContainsFunc(boot.Items(), isOther)
+	}
+	for _, v := range standardBoots(d.Processes) {
+		// What cannot be evaluated shows no founding.
+		if initials, _ := eval.New(d).Machine().Initials(v); slices.ContainsFunc(initials, isFounded) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// standardBoots lists the variables that some of the processes map via Boot.
+func standardBoots(processes []*ir.Process) (all []*ir.Var) {
+	for _, p := range processes {
+		for _, v := range p.Views {
+			if v.Standard && layout.View(v.Macro) == layout.Boot && !slices.Contains(all, v.Var) {
+				all = append(all, v.Var)
+			}
+		}
+	}
+	return all
 }
 
 // bootAccesses says what the steps of a role do with Boot.

@@ -79,6 +79,7 @@ func Find(p *project.Project, design *ir.Design, checks []Evidence) (*Report, er
 	}
 	f.findRestarts(placed, checks)
 	f.findLostDisks(placed, checks)
+	f.findFoundings(placed, checks)
 	f.findUnspent(checks)
 	f.findBreaks(placed, checks)
 	f.findPromises(placed, checks)

@@ -1,7 +1,6 @@
 package promise
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -36,14 +35,15 @@ type trial struct {
 // judge tries each access from each initial value.
 func (t *trial) judge() {
 	t.constants = map[ir.Stmt][]value.Value{}
-	starts, err := t.starts(t.Var, nil)
-	for _, a := range t.accesses {
-		if err != nil {
-			t.untried(a, "its initial value cannot be evaluated by itself")
+	starts, err := t.machine.Initials(t.Var)
+	if err != nil || len(starts) > maxStarts {
+		for _, a := range t.accesses {
+			t.untried(a, "its initial values cannot be evaluated by themselves, or are too many")
 		}
+		return
 	}
 	for _, start := range starts {
-		t.initial = start[t.Var.Index]
+		t.initial = start
 		for _, a := range t.accesses {
 			t.judgeAccess(a)
 		}
@@ -131,43 +131,6 @@ func (t *trial) standardHint(a access) string {
 		return "let its macro read TRUE from a constant initial value"
 	}
 	return fmt.Sprintf("map it via %s, which EXTENDS Instep gives", a.how)
-}
-
-// starts extends each of the given states, or an empty one, with each initial value of v and of the variables that it reads.
-func (t *trial) starts(v *ir.Var, states []eval.State) (all []eval.State, err error) {
-	if states == nil {
-		states = []eval.State{make(eval.State, len(t.design.Vars))}
-		eval.Unset(states[0])
-	}
-	if !states[0][v.Index].IsNone() {
-		return states, nil
-	}
-	earlier := ir.Mentions(v.Init)
-	if v.Init == nil || slices.ContainsFunc(earlier, func(w *ir.Var) bool { return w.Index >= v.Index }) {
-		return nil, errors.New("no initial value")
-	}
-	for _, w := range earlier {
-		if states, err = t.starts(w, states); err != nil {
-			return nil, err
-		}
-	}
-	for _, state := range states {
-		initial, err := t.machine.Formula(eval.Term{Expr: v.Init}).Value(state, nil)
-		if err != nil {
-			return nil, err
-		}
-		if !v.InitIn {
-			initial = value.Set(initial)
-		}
-		if initial.Kind() != value.KindSet || initial.Len() == 0 || len(all)+initial.Len() > maxStarts {
-			return nil, errors.New("no initial values, or too many")
-		}
-		for _, x := range initial.Items() {
-			all = append(all, slices.Clone(state))
-			all[len(all)-1][v.Index] = x
-		}
-	}
-	return all, nil
 }
 
 // lacksConstant reports whether the resource's initial value or macros need a constant that has no value.

@@ -37,7 +37,8 @@ func (c Compiled) initialEnds(d *ir.Design) (errs diag.List) {
 		isOdd := func(end value.Value) bool {
 			return !value.Equal(end, want) && (r.Kind != layout.KindBoot || !value.Equal(end, blankBoot(machine)))
 		}
-		for _, initial := range initialValues(machine, d.Vars[i]) {
+		initials, _ := machine.Initials(d.Vars[i]) // none, if d lacks a constant
+		for _, initial := range initials {
 			ends := []value.Value{initial}
 			if !c.Layout.Unkeyed(r) && initial.IsFunc() {
 				ends = initial.Items()

@@ -65,7 +65,8 @@ func firstMessage(machine *eval.Machine, d *ir.Design, process string, compiled 
 		return value.None, false
 	}
 	macro := machine.Macro(read, p, ids.Items()[0])
-	for _, link := range initialValues(machine, read.View.Var) {
+	links, _ := machine.Initials(read.View.Var) // none, if d lacks a constant
+	for _, link := range links {
 		for _, key := range mailboxes(link, read.View) {
 			// A macro that fails on an empty mailbox gives no message either.
 			_ = macro.Run(key, link, value.None, func(after, yielded value.Value) {
@@ -94,18 +95,6 @@ func counterpart(d *ir.Design, process string, compiled *ir.Read) (p *ir.Process
 		})
 	}
 	return d.Processes[i], found
-}
-
-// initialValues lists the values that v may start with, or none if they cannot be evaluated by themselves.
-func initialValues(machine *eval.Machine, v *ir.Var) []value.Value {
-	initial, err := machine.Const(v.Init)
-	switch {
-	case err != nil:
-		return nil
-	case v.InitIn:
-		return initial.Items()
-	}
-	return []value.Value{initial}
 }
 
 // mailboxes lists the keys at which a view reads a link.
