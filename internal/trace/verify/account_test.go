@@ -136,7 +136,35 @@ func TestAFaultOfAHostSoonAfterItsCheckersIsNoGap(t *testing.T) {
 	known.Issue(t, "a-fault-after-its-checkers-gives-a-gap", wrong)
 }
 
-// The receipt has gone back too. No file differs from that of a power cut at the moment at which the old disk was copied.
+func TestACopyOfAWholeFolderIsNoPowerCut(t *testing.T) {
+	t.Parallel()
+	before := simulate(t, "power-receipt-before")
+	for _, c := range []struct {
+		scenario string
+		wasLive  bool
+		want     verify.Verdict
+	}{
+		{"power-receipt-copied", true, verify.Pass},
+		{"power-receipt-copied", false, verify.Gaps},
+		{"power-receipt-copied-all", true, verify.Gaps},
+		{"power-receipt-kept-all", false, verify.Pass},
+	} {
+		r := simulate(t, c.scenario)
+		if strings.Contains(c.scenario, "copied") {
+			r.expect(defaults, verify.Gaps, "started on a copy")
+		}
+		k := newKeeper(t)
+		for host := range r.Hosts {
+			if host == 1 || strings.HasSuffix(c.scenario, "all") {
+				k.add(before, host, whole, mirror.Sealed).set(func(s *mirror.Status) { s.WasLive = c.wasLive })
+			}
+			k.add(r, host, whole, mirror.Unavailable)
+		}
+		k.eachWay(r, defaults, func(got *verify.Result) bool { return got.Result == c.want })
+	}
+}
+
+// A snapshot has taken the receipt back too. Nothing differs from a power cut at the moment of the snapshot.
 func TestAnOldDiskThatNoCopyGoesBeyondIsNoPass(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "rollback-alone-rebooted")

@@ -23,6 +23,7 @@ const (
 	emptyDisk     = "it started on an empty disk, so what it recorded before is lost"
 	replacedDisk  = "its disk was replaced"
 	behindReceipt = "its log lacks blocks that its receipt shows to have been flushed"
+	copiedFolder  = "its host started on a copy of the cluster's folder, whose original may have run on"
 	wentBack      = "it had been checked up to here, and its log has since lost some of that"
 )
 
@@ -86,20 +87,20 @@ func (p *part) lossAfter(at record.Place, clock uint64, next *record.Segment, re
 		e.heard = 0 // that is still to come
 	}
 	e.flushed = next.Boot.Flushed
-	return p.lossWith(e, at, clock, reason, next.Boot.Refuted)
+	return p.lossWith(e, at, clock, reason, next.Boot.Refuted || next.Boot.Copied)
 }
 
-// lossWith is lossAfter, given what is known of the end. isRefuted says that the log is proved to have had more.
-func (p *part) lossWith(e ending, at record.Place, clock uint64, reason string, isRefuted bool) *Gap {
+// lossWith is lossAfter, given what is known of the end. mayBeOld says that the disk is not just as the host left it.
+func (p *part) lossWith(e ending, at record.Place, clock uint64, reason string, mayBeOld bool) *Gap {
 	if p.hasBranch(e.heardBranch, at.Position) {
 		e.heard = 0 // that is still to come
 	}
 	isOnBranch := p.hasBranch(e.heardBranch, 0) || e.last.Branch == e.heardBranch
-	flushedToo := isRefuted
+	flushedToo := mayBeOld
 	if at.Position > 0 && !p.goesBack(at) {
 		e.last = place{Clock: clock}
 	} else {
-		flushedToo = isRefuted || at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position
+		flushedToo = mayBeOld || at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position
 	}
 	if !flushedToo && isOnBranch && 0 < e.heardFlushed && e.heardFlushed <= at.Position {
 		e.heard = 0 // a power cut takes as much

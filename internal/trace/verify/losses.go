@@ -263,6 +263,8 @@ func (n *node) hostBoot(s *record.Segment) {
 		reason = replacedDisk
 	case n.unwitnessed && b.Refuted:
 		reason = "its host restarted with less log than it is known to have written"
+	case b.Copied:
+		reason = copiedFolder
 	case n.unwitnessed:
 		reason = "its host restarted, and no witness showed that its log was whole"
 		if b.End != record.Open && b.End != record.Stopped {
@@ -282,6 +284,8 @@ func (n *node) hostBoot(s *record.Segment) {
 	}
 	g := n.ownGap(p.lossAfter(s.Start, s.Clock, s, reason), after)
 	g.Damaged = g.Damaged || b.End == record.Damaged || b.End == record.Shortened || b.Salvaged
+	g.Copied = b.Copied
+	g.Unbounded = g.Unbounded || b.Copied && !p.goesBack(s.Start) // its keeper's copy may be just as old
 	g.Unwatched = g.isHarmless() && b.End != record.Stopped && p.wasUnwatched(s.Clock)
 	n.lose(n.keep(g))
 	n.hasForgotten = n.hasForgotten || g.tookFlushed()

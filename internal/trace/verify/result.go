@@ -84,6 +84,8 @@ type Gap struct {
 	Flushed bool `json:"flushed,omitempty"`
 	// Unwatched says that the host's copy was not live, so that only AtMost bounds the loss.
 	Unwatched bool `json:"unwatched,omitempty"`
+	// Copied says that the host started on a copy of its whole cluster folder.
+	Copied bool `json:"copied,omitempty"`
 	// Unjudged says that the events were replayed, but not held against an invariant or a macro.
 	Unjudged bool `json:"unjudged,omitempty"`
 	// LeftToModel is that invariant, if it needs something that only the model has.

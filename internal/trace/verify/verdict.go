@@ -184,6 +184,9 @@ func (r *run) sortGaps(result *Result) {
 			gap.Reason += ", and its copy was not live"
 			gap.Unbounded = true
 		}
+		if gap.Copied && r.isBlackout(gap, all) {
+			gap.Unbounded = true // its keepers may have gone back with it
+		}
 		if gap.isHarmless() && gap.Node >= 0 && r.group(group).hasEvents() {
 			result.LostTails = append(result.LostTails, gap.tail(group))
 		} else {

@@ -11,16 +11,24 @@ import (
 // machine's boot. That has ReceiptPages pages, so that a power cut leaves one whole. Each begins with:
 //
 //	XXH3 of the rest | log | position | sum | clock
+//
+// Version 2 goes on with a second line, which readers of version 1 pass over:
+//
+//	XXH3 of the first line, with birth as its seed | birth
 type Receipt struct {
 	Log   uint64
 	Place Place
 	Clock uint64
+	// Birth is that of the file to which the host wrote the receipt, or 0 if that is not known.
+	Birth uint64
 }
 
 // ReceiptPages is how many pages a receipt's file has.
 const ReceiptPages = 3
 
-const receiptSize = 40
+const receiptSize, birthSize = 40, 16
+
+func birthSum(page []byte, birth uint64) uint64 { return xxh3.HashSeed(page[:receiptSize], birth) }
 
 // Store writes the receipt at the start of a page.
 func (r Receipt) Store(page []byte) {
@@ -28,6 +36,8 @@ func (r Receipt) Store(page []byte) {
 		binary.LittleEndian.PutUint64(page[8+8*i:], number)
 	}
 	binary.LittleEndian.PutUint64(page, xxh3.Hash(page[8:receiptSize]))
+	binary.LittleEndian.PutUint64(page[receiptSize:], birthSum(page, r.Birth))
+	binary.LittleEndian.PutUint64(page[receiptSize+8:], r.Birth)
 }
 
 // ReadReceipt gives the latest whole receipt in a file, or nil if it has none.
@@ -38,7 +48,10 @@ func ReadReceipt(file []byte) (latest *Receipt) {
 			continue
 		}
 		if latest == nil || int64(number(2)) > latest.Place.Position {
-			latest = &Receipt{number(1), Place{int64(number(2)), number(3)}, number(4)}
+			latest = &Receipt{Log: number(1), Place: Place{int64(number(2)), number(3)}, Clock: number(4)}
+			if len(page) >= receiptSize+birthSize && number(5) == birthSum(page, number(6)) {
+				latest.Birth = number(6)
+			}
 		}
 	}
 	return latest

@@ -13,6 +13,7 @@ type Need struct {
 	// Data rules out an empty disk.
 	Data bool
 	// Latest rules out a disk that is known to have lost flushed steps: by damage, by the witness or by the receipt.
+	// It also rules out a copy of the whole cluster folder, which may be old.
 	Latest bool
 	// Waived lets this one start go on without either. The next will need them again.
 	Waived bool
@@ -35,6 +36,9 @@ func (r *recovery) checkNeeds() error {
 		return fmt.Errorf("the log is damaged, and %w", ErrLostData)
 	case r.seen != nil && !r.vouched || r.isBehindReceipt():
 		return fmt.Errorf("the data folder is older than the host's last run, and %w", ErrLostData)
+	case r.isCopied():
+		return fmt.Errorf("the cluster's folder is a copy (if the original has not run since, delete %s); it may be old, and %w",
+			r.Receipt.file.Name(), ErrLostData)
 	}
 	return nil
 }

@@ -70,6 +70,11 @@ func (r *recovery) isBehindReceipt() bool {
 	return w != nil && (r.diverged || w.IsBeyond(r.reader))
 }
 
+// isCopied reports whether the log has come with a copy of its receipt, which then shows nothing, and has no witness.
+func (r *recovery) isCopied() bool {
+	return r.reader != nil && !r.vouched && r.Receipt.isCopyOf(r.receipted)
+}
+
 // compareReceipt looks whether a block lies where the receipt's did, and is another.
 func (p *proof) compareReceipt(b *record.Block) {
 	if w := p.receipted; w != nil && b.Start < w.Place.Position && w.Place.Position <= b.Place.Position && b.Place != w.Place {

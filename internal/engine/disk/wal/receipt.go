@@ -1,12 +1,14 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/kernel"
 )
 
 // Receipt is the file of a record.Receipt, which shows an old copy of the data folder for what it is.
@@ -14,8 +16,9 @@ import (
 // It is written after each flush, before anything leaves that waited for that. It is itself flushed only once a
 // measurePeriod, so after a power cut it may be that far behind, and never ahead. A nil Receipt keeps nothing.
 type Receipt struct {
-	file *os.File
-	page []byte
+	file  *os.File
+	birth uint64 // of the file
+	page  []byte
 	// Writes go to one page, and move on when a flush of the file begins. So one of the three is always at rest.
 	current int
 	isDirty bool
@@ -30,7 +33,7 @@ func OpenReceipt(path string) (*Receipt, error) {
 	if err := syncPath(filepath.Dir(path)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &Receipt{file: f, page: make([]byte, pageSize)}, nil
+	return &Receipt{file: f, birth: kernel.Birth(f), page: make([]byte, pageSize)}, nil
 }
 
 // Close closes the file.
@@ -46,6 +49,11 @@ func (r *Receipt) read() (*record.Receipt, error) {
 		return nil, fmt.Errorf("the log's receipt: %w", err)
 	}
 	return record.ReadReceipt(content), nil
+}
+
+// isCopyOf reports whether the file is known not to be the one to which a receipt was written.
+func (r *Receipt) isCopyOf(found *record.Receipt) bool {
+	return found != nil && found.Birth != 0 && r.birth != 0 && found.Birth != r.birth
 }
 
 // reset puts a receipt on every page, durably, since the log may have gone back. It never writes all at once.
@@ -70,6 +78,7 @@ func (r *Receipt) write(flushed record.Receipt) error {
 	if r == nil {
 		return nil
 	}
+	flushed.Birth = cmp.Or(flushed.Birth, r.birth)
 	flushed.Store(r.page)
 	r.isDirty = true
 	_, err := r.file.WriteAt(r.page, int64(r.current)*pageSize)

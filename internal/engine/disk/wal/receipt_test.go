@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
@@ -135,6 +136,45 @@ func TestABootNamesNoLogIfMoreThanTheReceiptRefutesIt(t *testing.T) {
 		if boot := lastBoot(t, "data"); !boot.Refuted || boot.OtherLog != 0 {
 			t.Errorf("with %s beyond the log's end: %+v", proof, boot)
 		}
+	}
+}
+
+// copyReceipt puts a copy in the receipt's place.
+func copyReceipt() error {
+	time.Sleep(20 * time.Millisecond) // a file's birth is coarse
+	content, err := os.ReadFile("receipt")
+	return errors.Join(err, os.Remove("receipt"), os.WriteFile("receipt", content, 0o600))
+}
+
+func TestABootSaysThatItsWholeFolderIsACopy(t *testing.T) {
+	t.Chdir(t.TempDir())
+	latest := wal.Need{Latest: true}
+	expect := func(what string, want bool, errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil || lastBoot(t, "data").Copied != want {
+			t.Fatalf("after %s: %+v, %v", what, lastBoot(t, "data"), err)
+		}
+	}
+	event := []byte("a")
+	expect("a reboot", false, rebooted(t, "data", latest, event), restarted(t, "data", "witness", latest, event))
+	expect("a copy with a witness", false, copyReceipt(), restarted(t, "data", "witness", latest, event))
+	expect("a reboot of that", false, rebooted(t, "data", latest, event))
+	if err := errors.Join(copyReceipt(), rebooted(t, "data", latest, event)); !errors.Is(err, wal.ErrLostData) {
+		t.Fatalf("a copy gave %v", err)
+	}
+	expect("a copy without one", true, rebooted(t, "data", wal.Need{}))
+	expect("a start that flushed nothing", true, rebooted(t, "data", wal.Need{}, event))
+	expect("a reboot of that", false, rebooted(t, "data", latest, event))
+	expect("a move without the receipt", false, os.Remove("receipt"), rebooted(t, "data", latest, event))
+}
+
+func TestAReceiptOfVersion1HasNoBirth(t *testing.T) {
+	page := make([]byte, 4096)
+	want := record.Receipt{Log: 1, Place: record.Place{Position: 2, Sum: 3}, Clock: 4}
+	record.Receipt{Log: want.Log, Place: want.Place, Clock: want.Clock, Birth: 5}.Store(page)
+	clear(page[40:])
+	if got := record.ReadReceipt(page); got == nil || *got != want {
+		t.Errorf("%+v", got)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 func (r *recovery) resume() error {
 	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0, Beside: r.Beside}
 	boot.Refuted = r.seen != nil && !r.vouched || r.reader != nil && (r.isShort() || r.isBehindReceipt())
+	boot.Copied = r.isCopied()
 	if r.receipted != nil && (r.reader == nil || r.isBehindReceipt()) {
 		boot.Flushed = r.receipted.Clock
 	}
@@ -202,7 +203,11 @@ func (r *recovery) firstSegment() (File, error) {
 	if err := r.Disk.SyncDir(); err != nil {
 		return nil, err
 	}
-	if err := r.Receipt.reset(r.receipt()); err != nil {
+	receipt := r.receipt()
+	if r.header.Boot.Copied {
+		receipt.Birth = r.receipted.Birth // the evidence stays until the log has flushed its header
+	}
+	if err := r.Receipt.reset(receipt); err != nil {
 		return nil, err
 	}
 	return createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)

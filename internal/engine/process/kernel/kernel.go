@@ -48,6 +48,17 @@ func SpaceAt(path string) (free, total int64, err error) {
 	return Space(f)
 }
 
+// Birth is when a file was made, in microseconds, or 0 if the system does not say. No program can set it, so a copy
+// of the file has another.
+func Birth(f *os.File) uint64 {
+	var s unix.Statx_t
+	err := call("statx", f, func(fd int) error { return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &s) })
+	if err != nil || s.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return uint64(s.Btime.Sec)*1e6 + uint64(s.Btime.Nsec)/1e3
+}
+
 // HasMoved reports whether the path by which a file was opened is known to lead to another now, or to none.
 func HasMoved(f *os.File) bool {
 	named, err := os.Stat(f.Name())

@@ -9,6 +9,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -183,6 +184,22 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		c.Run(3 * time.Second)
 		c.StartAll()
 		pass()
+	case "power-receipt-copied", "power-receipt-copied-all", "power-receipt-kept-all":
+		// A power cut and a copy of the whole folder leave the same bytes. But the copy's receipt is a new file.
+		time.Sleep(20 * time.Millisecond) // a file's birth is coarse
+		for id, m := range c.Machines {
+			if m != second && !strings.HasSuffix(scenario, "all") {
+				continue
+			}
+			m.PowerCut()
+			if path := fmt.Sprint(os.Args[1], "/receipt", id); strings.Contains(scenario, "copied") {
+				content, err := os.ReadFile(path)
+				check(errors.Join(err, os.Remove(path), os.WriteFile(path, content, 0o600)))
+			}
+		}
+		c.Run(20 * time.Millisecond)
+		c.StartAll()
+		pass()
 	case "power":
 		restart(second, second.PowerCut)
 	case "wipe":
@@ -239,7 +256,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		pass()
 	case "rollback-before":
 		pass()
-	case "wipe-before", "wipe-receipt-before", "power-before":
+	case "wipe-before", "wipe-receipt-before", "power-before", "power-receipt-before":
 	case "deep-before", "deep":
 		// The log has several segments when the disk goes back to an old one.
 		restart(second, second.Stop)
