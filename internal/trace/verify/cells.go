@@ -45,6 +45,7 @@ func viewOf(s ir.Stmt) (*ir.View, *ir.Expr) {
 type usage struct {
 	reads, writes bool // in compiled code
 	opaque        bool // it changes in ways that no recording has, or that cannot be executed
+	needsModel    bool // a macro of it asks what only the model knows
 	foreignIndex  bool // some access is not at self
 	members       map[int]bool
 	needsState    map[*ir.View]bool
@@ -65,6 +66,8 @@ func (m *model) usageOf(v *ir.Var) usage {
 				}
 				_, isRead := s.(*ir.Read)
 				own, other := eval.MacroNeeds(s)
+				_, macro := ir.Access(s)
+				ir.ReachStmts(macro, func(e *ir.Expr) { u.needsModel = u.needsModel || isSupplied(e) })
 				u.reads = u.reads || isRead
 				u.writes = u.writes || !isRead
 				u.opaque = u.opaque || other || view.Standard || view.Macro == lower.Unmapped || view.Depth > 1

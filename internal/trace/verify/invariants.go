@@ -9,6 +9,7 @@ import (
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
+	"instep/internal/model/fault"
 	"instep/internal/model/layout"
 )
 
@@ -64,8 +65,20 @@ func (p *judges) put(j *judge) {
 
 // lower makes an expression about the design as it is replayed.
 func (m *model) lower(origin, text string) (*ir.Expr, error) {
-	return m.design.loaded.Expr(origin, text)
+	e, err := m.design.loaded.Expr(origin, text)
+	if err != nil {
+		return nil, err
+	}
+	ir.Reach(func(part *ir.Expr) {
+		if err == nil && isSupplied(part) {
+			err = diag.Errorf(part.Pos, "the %s %s uses %s, which only the model knows", origin, text, part.Def.Name)
+		}
+	}, e)
+	return e, err
 }
+
+// isSupplied reports whether e names an operator that is a mere placeholder outside a model.
+func isSupplied(e *ir.Expr) bool { return e.Def != nil && fault.IsSupplied(e.Def) }
 
 // bindInvariants gives each version those of its own settings, and those that only this check asks for.
 // d is the design whose settings the options were taken from.
@@ -116,6 +129,10 @@ func (m *model) addInvariants(texts []string) error {
 		}
 		if ir.ReachesOp(e, ir.OpInit, ir.OpNext, ir.OpStep) {
 			return diag.Errorf(e.Pos, "the invariant %s uses the algorithm's Init or steps, which need the whole state of the model", text)
+		}
+		if ir.ReachesOp(e, ir.OpFlushed) {
+			return diag.Errorf(e.Pos, "the invariant %s uses Flushed, which a cut does not hold", text).
+				Notef(diag.Pos{}, "let a step read it into a variable, and use that")
 		}
 		inv := invariant{text: text, expr: e, pc: m.pcUseOf(e)}
 		inv.sparesMixtures = ir.Reaches(e, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Name == "InMixedModel" })

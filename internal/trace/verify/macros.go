@@ -51,12 +51,12 @@ func (m *model) findMacros(execute bool) {
 		used := m.usageOf(r.Var)
 		for _, v := range own {
 			link := carries(m.layout.ViewOf(v))
-			if link && simple {
+			if link && simple && !used.needsModel {
 				m.executed[r.Var] = true
 				m.executedMacros = union(m.executedMacros, []string{v.Macro})
 				continue
 			}
-			if !link && execute {
+			if !link && execute && !used.needsModel {
 				m.executions[v] = m.executionOf(r, v, used)
 			}
 			if m.executions[v] == unexecuted {

@@ -251,6 +251,30 @@ func TestInvariantsAreEvaluatedOnConsistentCuts(t *testing.T) {
 	}
 }
 
+func TestAFormulaGetsNoPlaceholderForWhatOnlyTheModelKnows(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "restarts")
+	for name, formula := range map[string]string{
+		"FaultsSoFar": "FaultsSoFar = 0", "UnflushedSteps": "UnflushedSteps(1) = 0", "Flushed": "Flushed(n)[1] = n[1]",
+	} {
+		if got, err := verify.Run(t.Context(), r.open(), r.recording(), asking(formula)); err == nil || !strings.Contains(err.Error(), "uses "+name) {
+			t.Errorf("%s gave %v, %v", formula, got, err)
+		}
+	}
+	query := verify.Query{Node: 0, From: 1, Expr: "FaultsSoFar"}
+	if _, err := verify.Events(t.Context(), r.open(), r.recording(), query, func(verify.Event) error { return nil }); err == nil {
+		t.Error("an event shows a value of FaultsSoFar")
+	}
+}
+
+func TestAMacroThatCountsFaultsIsNotRunAsIfThereWereNone(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "fifo-cut")
+	r.edit("via Queue", "via PerSender")
+	r.edit("# $variable[i].from}", `# $variable[i].from /\ FaultsSoFar > 0}`)
+	r.expect(defaults, verify.Pass, "reads through PerSender")
+}
+
 func TestAMacroThatPromisesOneOrderFails(t *testing.T) {
 	t.Parallel()
 	simulate(t, "fifo").expect(defaults, verify.Pass)
