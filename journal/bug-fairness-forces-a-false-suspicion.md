@@ -8,4 +8,4 @@ Found by an independent tester (a model) of the fault model.
 - **Test.** `TestCases/steady-answers`.
 - **Rejected.** An unfair step that sets the budget to 0: a property may read the budget, and it does nothing for `~down[n]`. A variable for each node's lasting suspicions multiplies the states of three nodes by 512.
 - **Cost.** A fairness condition is evaluated once for each combination of steady answers: once if all budgets are finite, and up to 2^n times for a detector of n nodes with `Unlimited`.
-  A design cannot show by fairness that a stopped node is suspected at last, since the model has no node that stays down. The export of these conditions has not been run on TLC.
+  A design cannot show by fairness that a stopped node is suspected at last, since the model has no node that stays down.

@@ -32,6 +32,7 @@ type model struct {
 	goals                           []claim
 	liveness                        []liveness
 	atoms                           []atom
+	translated                      map[eval.TermKey]*ltl.Formula
 }
 
 // claim is a formula that is not temporal, from the configuration's formula called name.

@@ -21,6 +21,7 @@ type atom struct {
 
 // addProperties sorts the conjuncts of each property by what it takes to check them.
 func (m *model) addProperties() error {
+	m.translated = map[eval.TermKey]*ltl.Formula{}
 	for _, p := range m.design.Model.Properties {
 		if err := m.addProperty(p.Name, Invariant, eval.Term{Expr: p.Expr}); err != nil {
 			return err
@@ -135,8 +136,17 @@ func (m *model) addAtom(t eval.Term, needs int, changes bool) *ltl.Formula {
 	return ltl.Atom(len(m.atoms) - 1)
 }
 
-// temporal translates t, and adds its atoms to the model.
-func (m *model) temporal(t eval.Term) (*ltl.Formula, error) {
+// temporal translates t, and adds its atoms to the model unless it has them already.
+func (m *model) temporal(t eval.Term) (f *ltl.Formula, err error) {
+	key := m.prog.KeyOf(t)
+	if f = m.translated[key]; f == nil {
+		f, err = m.translate(t)
+		m.translated[key] = f
+	}
+	return f, err
+}
+
+func (m *model) translate(t eval.Term) (*ltl.Formula, error) {
 	if m.prog.Level(t) != eval.Temporal {
 		return m.addAtom(t, -1, false), nil
 	}

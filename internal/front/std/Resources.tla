@@ -112,12 +112,21 @@ FenceTake(p, requests) ==
 (* The clients' end, for processes that are only in the model. A client      *)
 (* picks a conn that nobody has used, opens it by sending seq 0, and counts  *)
 (* up. PortHistory is what a step of theirs has done to the ports.           *)
+(* A broken connection carries nothing more. The port has it in `broken`     *)
+(* until its client closes it.                                               *)
+PortBroken(p) == IF "broken" \in DOMAIN p THEN p.broken ELSE {}
+PortWithBroken(p, conns) ==
+    IF conns = PortBroken(p) THEN p
+    ELSE IF conns = {} THEN [k \in DOMAIN p \ {"broken"} |-> p[k]] ELSE [broken |-> conns] @@ p
 PortSend(p, conn, seq, body) ==
-    [p EXCEPT !.open = @ \cup {conn}, !.requests = @ \cup {[conn |-> conn, seq |-> seq, body |-> body]}]
+    IF conn \in PortBroken(p) THEN p
+    ELSE [p EXCEPT !.open = @ \cup {conn}, !.requests = @ \cup {[conn |-> conn, seq |-> seq, body |-> body]}]
 PortReplies(p, conn) == IF conn \in p.open THEN {r \in p.replies : r.conn = conn} ELSE {}
 PortTake(p, r) == IF r \in p.repeats THEN [p EXCEPT !.repeats = @ \ {r}] ELSE [p EXCEPT !.replies = @ \ {r}]
 PortIsOpen(p, conn) == conn \in p.open
-PortClose(p, conn) == IF conn \in p.open THEN [p EXCEPT !.open = @ \ {conn}, !.closed = @ \cup {conn}] ELSE p
+PortClose(p, conn) ==
+    IF conn \in p.open THEN [p EXCEPT !.open = @ \ {conn}, !.closed = @ \cup {conn}]
+    ELSE PortWithBroken(p, PortBroken(p) \ {conn})
 PortHistory(old, new) ==
     [sent |-> UNION {{<<n, r>> : r \in new[n].requests \ old[n].requests} : n \in DOMAIN new},
      closed |-> UNION {{<<n, c>> : c \in old[n].open \ new[n].open} : n \in DOMAIN new},
@@ -315,7 +324,8 @@ MaxBreaks == 1
 PortBreaks(p, conn, mayLose) ==
     LET Before(r) == {q \in p.requests : q.conn # conn \/ q.seq < r.seq}
         arrived == {p.requests} \cup {Before(r) : r \in {r \in p.requests : mayLose /\ r.conn = conn}}
-    IN {[PortClose(p, conn) EXCEPT !.requests = requests] : requests \in arrived}
+        broken == PortWithBroken(PortClose(p, conn), PortBroken(p) \cup {conn})
+    IN {[broken EXCEPT !.requests = requests] : requests \in arrived}
 
 (* The answers to which a real resource can keep for ever, given its variable. *)
 (* Fairness forces a step only if it is enabled with each of them.           *)
@@ -325,4 +335,8 @@ SteadyExpiries(budget) == {budget # 0}
 SteadyTimes(now) == {MaxClock}
 SteadyLengths(inbox) == {LinkCount(inbox)}
 SteadyChoices(sets) == {f \in [DOMAIN sets -> UNION {sets[k] : k \in DOMAIN sets}] : \A k \in DOMAIN sets : f[k] \in sets[k]}
+
+(* The sets of timers, each <<node, name>>, on whose expiry a step may rely. *)
+SteadyGroups(timers) ==
+    {{t, u} : t \in timers, u \in timers} \cup {{u \in timers : u[1] = t[1]} : t \in timers} \cup {{}, timers}
 =============================================================================

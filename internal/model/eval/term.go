@@ -1,6 +1,9 @@
 package eval
 
 import (
+	"fmt"
+	"slices"
+
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 )
@@ -69,6 +72,25 @@ func (s *Scope) argument(name *ir.Bound) Term {
 		}
 	}
 	return Term{}
+}
+
+// TermKey is equal only for terms that mean the same.
+type TermKey struct {
+	expr   *ir.Expr
+	values string // of the innermost quantifiers' names, if the expression uses them
+	rest   *Scope
+}
+
+// KeyOf is the same for the instances of a quantifier's body that does not use its name.
+func (p *Program) KeyOf(t Term) TermKey {
+	key := TermKey{expr: t.Expr, rest: t.Scope}
+	free := p.analysis.of(t.Expr).free
+	for ; key.rest != nil && key.rest.name != nil && key.rest.term.Expr == nil; key.rest = key.rest.up {
+		if i := slices.Index(free, key.rest.name); i >= 0 {
+			key.values += fmt.Sprintf("%d=%q", i, key.rest.value.String())
+		}
+	}
+	return key
 }
 
 // Level is a TLA+ expression's level.

@@ -86,6 +86,20 @@ func (m *model) addBreakBudget() {
 	}
 }
 
+// resetEnds gives n's parts of r their initial values. A connection that was broken stays so.
+func (m *model) resetEnds(n *node, r *layout.Resource) (body stmts) {
+	ends := m.endsOf(n, r)
+	if !slices.Contains(m.breakable, r) {
+		return m.reset(ends)
+	}
+	for _, port := range ends {
+		broken := let(&body, "broken", m.call("PortBroken", port.get()))
+		body = append(body, m.reset([]slot{port})...)
+		body = append(body, port.set(m.call("PortWithBroken", port.get(), broken)))
+	}
+	return body
+}
+
 // addBreaks adds the step Break, which ends one open connection. The branch for a port has the position of its variable.
 func (m *model) addBreaks() {
 	if m.breaks == nil {

@@ -84,8 +84,8 @@ type model struct {
 	leftovers             map[*ir.Var]*ir.Var // of a reliable link, by mailbox: the messages from their senders' earlier boots
 	unanswered            []*ir.Var           // one for each port whose replies are counted, by node
 	notes                 *ir.Var
-	busy                  *ir.Var      // nil unless something is urgent
-	steady                []steadiness // empty unless liveness is checked
+	busy                  *ir.Var     // nil unless something is urgent
+	steady                *steadiness // nil unless liveness is checked, and a resource has steady answers
 	urgent                []urgentWork
 	mixing                *mixing // nil unless nodes may run an older version
 }

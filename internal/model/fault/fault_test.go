@@ -208,3 +208,25 @@ CONSTANT Nodes
 	expect(t, open(t, module, bounds+"2"), fault.Unsplit, nil, damaged)
 	expect(t, open(t, module, bounds+"3"), fault.Unsplit, damaged, nil)
 }
+
+func TestNodesWithoutADiskAreNoMajority(t *testing.T) {
+	module := filepath.Join(t.TempDir(), "M.tla")
+	const text = `---- MODULE M ----
+EXTENDS Integers, FiniteSets, Instep
+(* --mpcal M {
+    archetype Replica(ref boot[_])
+    variables has = FALSE; \* @durable
+    { fill: has := boot[self] = "founded"; }
+    archetype Gate(ref boot[_]) variables told = ""; { start: told := boot[self]; }
+    variables boots = Boots(1..5);
+    process (R \in 1..3) == instance Replica(ref boots[_]) mapping @1[_] via Boot;
+    process (G \in 4..5) == instance Gate(ref boots[_]) mapping @1[_] via Boot;
+} *)
+Blank == {n \in 1..5 : boots[n].state = "blank"}
+====`
+	if err := os.WriteFile(module, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, open(t, module, "CONSTANT MaxWipes = 3"), fault.Unsplit,
+		[]string{"Blank = {1, 4}", "Blank = {4, 5}"}, []string{"Cardinality(Blank \\cap 1..3) > 1", "Cardinality(Blank) > 2"})
+}

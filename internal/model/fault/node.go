@@ -20,6 +20,9 @@ type node struct {
 
 func (n *node) key() *ir.Expr { return n.ids[0] }
 
+// idOf is the id of n's instance of p.
+func (n *node) idOf(p *ir.Process) *ir.Expr { return n.ids[slices.Index(n.role.Processes, p)] }
+
 // findNodes lists the nodes. original is the design that m.machine runs.
 func (m *model) findNodes(original *ir.Design) error {
 	idsOf := map[*ir.Process][]value.Value{}
@@ -53,17 +56,20 @@ func (m *model) findNodes(original *ir.Design) error {
 func (m *model) nodeKeys() *ir.Expr { return op(ir.OpSet, each(m.nodes, (*node).key)...) }
 
 // nodeOf is, in a step of p, the node that runs it.
-func (m *model) nodeOf(p *ir.Process) *node {
+func (m *model) nodeOf(p *ir.Process) *node { return m.nodeWith(p, named(p.Self)) }
+
+// nodeWith is the node whose instance of p has the id self.
+func (m *model) nodeWith(p *ir.Process, self *ir.Expr) *node {
 	role := m.layout.RoleOf(p)
 	own := slices.Index(role.Processes, p)
 	here := &node{role: role}
 	for i := range role.Processes {
-		id := named(p.Self)
+		id := new(*self)
 		if i != own {
 			var cases []*ir.Expr
 			for _, n := range m.nodes {
 				if n.role == role {
-					cases = append(cases, op(ir.OpEq, named(p.Self), n.ids[own]), n.ids[i])
+					cases = append(cases, op(ir.OpEq, new(*self), n.ids[own]), n.ids[i])
 				}
 			}
 			id = op(ir.OpCase, cases...)
@@ -102,7 +108,7 @@ func (m *model) slots(n *node, keep func(*ir.Var) bool) []slot {
 		switch {
 		case !keep(v):
 		case v.Process != nil && v.PerSelf:
-			slots = append(slots, slot{v, n.ids[slices.Index(n.role.Processes, v.Process)]})
+			slots = append(slots, slot{v, n.idOf(v.Process)})
 		case m.copies[v] != nil:
 			slots = append(slots, slot{m.copies[v], n.key()})
 		case v.Process != nil, g >= 0 && (n.role.Globals[g].Sharing == layout.Sole || n.role.Globals[g].Sharing == layout.Copied):

@@ -153,15 +153,23 @@ func (m *model) forgiveDamage() stmts {
 
 // damage counts n as damaged, if that leaves enough of its peers whole. A node with Boot really
 // starts on a lost disk, so all such nodes are peers, and one can be damaged however few they are.
-// The host of any other refuses that disk. Its peers are those of its role.
+// Those that store nothing cannot make up for the others, which must keep a majority among themselves.
+// The host of a node without Boot refuses that disk. Its peers are those of its role.
 func (m *model) damage(n *node) stmts {
 	hasBoot := func(o *node) bool { return len(m.boots(o)) > 0 }
-	isPeer := func(o *node) bool { return o.role == n.role }
-	least := 0
-	if hasBoot(n) {
-		isPeer = hasBoot
-		least = 1
+	isKeeper := func(o *node) bool { return hasBoot(o) && len(m.slots(o, survives)) > 0 }
+	body := stmts{set(m.damaged, op(ir.OpUnion, whole(m.damaged), op(ir.OpSet, n.key())))}
+	switch {
+	case isKeeper(n):
+		return append(body, m.awaitMinority(hasBoot, 1), m.awaitMinority(isKeeper, 1))
+	case hasBoot(n):
+		return append(body, m.awaitMinority(hasBoot, 1))
 	}
+	return append(body, m.awaitMinority(func(o *node) bool { return o.role == n.role }, 0))
+}
+
+// awaitMinority blocks unless the damaged among the peers are a minority, or no more than least.
+func (m *model) awaitMinority(isPeer func(*node) bool, least int) ir.Stmt {
 	var peers []*ir.Expr
 	for _, o := range m.nodes {
 		if isPeer(o) {
@@ -169,10 +177,7 @@ func (m *model) damage(n *node) stmts {
 		}
 	}
 	hurt := op(ir.OpCardinality, op(ir.OpIntersect, whole(m.damaged), op(ir.OpSet, peers...)))
-	return stmts{
-		set(m.damaged, op(ir.OpUnion, whole(m.damaged), op(ir.OpSet, n.key()))),
-		await(op(ir.OpLe, hurt, num(max(least, (len(peers)-1)/2)))),
-	}
+	return await(op(ir.OpLe, hurt, num(max(least, (len(peers)-1)/2))))
 }
 
 // restart is a fault of kind k at n.
@@ -235,7 +240,7 @@ func (m *model) restartResources(k *kind, n *node) stmts {
 			if r.Fenced {
 				body = append(body, set(r.Var, m.call("FencePublish", whole(r.Var), n.key(), num(0))))
 			}
-			body = append(body, m.reset(m.endsOf(n, r))...)
+			body = append(body, m.resetEnds(n, r)...)
 		case layout.LosesMessages, layout.LosesOrRepeats:
 			body = append(body, m.breakLink(r, n)...)
 		case layout.Reports:

@@ -12,8 +12,8 @@ import (
 // a detector need never suspect a live node. So a step is owed only while it is enabled whichever
 // steady answers the resources give.
 //
-// A variable for each such resource can hold its reads to steady answers. It does so in no state
-// that is reached, but only in those that the fairness conditions suppose, so it adds no states.
+// One variable can hold a node's reads to steady answers. It does so in no state that is reached,
+// but only in those that the conditions of fairness.go suppose, so it adds no states.
 
 // steadyAnswers names, for a view, the operator that gives the answers to which a real resource can keep.
 var steadyAnswers = map[layout.View]string{
@@ -24,66 +24,111 @@ var steadyAnswers = map[layout.View]string{
 	layout.LinkLength:     "SteadyLengths",
 }
 
-// steadiness is the variable that is <<>>, or has the answer of one resource at each of its keys.
+// steadiness is the means of supposing answers.
 type steadiness struct {
-	held    *ir.Var
-	choices *ir.Expr // the set of its values that hold all reads
+	held      *ir.Var // is <<>>, or a supposition
+	uses      []use
+	restarted map[*layout.Role][]*ir.Var // the timers that a role writes
 }
 
-// steadyFairness makes sure that fairness forces no answer of a resource.
+// use is a resource with steady answers, as the nodes of one role read it.
+type use struct {
+	role    *layout.Role
+	v       *ir.Var
+	depth   int // as in ir.View
+	answers string
+}
+
+// The parts of a supposition.
+const (
+	heldNode      = iota + 1 // the only node that can read such resources
+	heldAnswers              // for each use, the answer at each of its keys; <<>> leaves them free
+	heldUnexpired            // the timers that say FALSE
+	heldRestarted            // the timers that the step has restarted, which say FALSE too
+	heldSure                 // only what has one steady answer can be read, and none of those timers
+)
+
+func (s *steadiness) part(i int) slot { return slot{s.held, num(i)} }
+
+// timerOf names a real timer. A node has its own, even if all map one variable.
+func timerOf(n *node, v *ir.Var) *ir.Expr { return tuple(n.key(), str(v.Name)) }
+
+// steadyFairness makes the nodes' steps obey a supposition.
 func (m *model) steadyFairness() {
 	if len(m.Model.Fairness) == 0 || !m.Model.ChecksLiveness() {
 		return
 	}
-	type use struct {
-		v     *ir.Var
-		depth int
+	m.rewriteNodeSteps(func(s ir.Stmt, p *ir.Process, n *node) stmts {
+		if read, ok := s.(*ir.Read); ok && read.View.Standard && steadyAnswers[m.layout.ViewOf(read.View)] != "" {
+			if m.steady == nil {
+				m.steady = &steadiness{held: addVar(m.Design, "supposed", tuple()), restarted: map[*layout.Role][]*ir.Var{}}
+			}
+			read.Model = m.heldModel(read, p, n)
+		}
+		return stmts{s}
+	})
+	if m.steady != nil {
+		m.eachNodeStep(m.noteRestarts)
 	}
-	known := map[use]*ir.Var{}
-	m.rewriteNodeSteps(func(s ir.Stmt, p *ir.Process, _ *node) stmts {
-		read, ok := s.(*ir.Read)
-		if !ok || !read.View.Standard || steadyAnswers[m.layout.ViewOf(read.View)] == "" {
-			return stmts{s}
+}
+
+// noteRestarts makes step add to a supposition the timers that it restarts.
+func (m *model) noteRestarts(step *ir.Step, n *node) {
+	restarted := m.steady.part(heldRestarted)
+	step.Body = ir.Rewrite(step.Body, func(s ir.Stmt) stmts {
+		if w, ok := s.(*ir.Write); ok && w.View.Standard && m.layout.ViewOf(w.View) == layout.Timer {
+			if timers := m.steady.restarted[n.role]; !slices.Contains(timers, w.View.Var) {
+				m.steady.restarted[n.role] = append(timers, w.View.Var)
+			}
+			note := restarted.set(op(ir.OpUnion, restarted.get(), op(ir.OpSet, timerOf(n, w.View.Var))))
+			w.Model = append(stmts{when(nonEmpty(whole(m.steady.held)), note)}, w.Model...)
 		}
-		v := read.View.Var
-		path := keysOf(read, p)
-		u := use{v, len(path)}
-		if known[u] == nil {
-			known[u] = addVar(m.Design, v.Name+"_steady", tuple())
-			m.steady = append(m.steady, steadiness{known[u], m.steadyChoices(whole(v), len(path), steadyAnswers[m.layout.ViewOf(read.View)])})
-		}
-		read.Model = m.heldTo(known[u], read, path)
 		return stmts{s}
 	})
 }
 
-// heldTo is read's model, which gives only the answer that held has, if any. A step that has
+// heldModel is read's model, which gives only the answer that is supposed, if any. A step that has
 // already changed the resource, as by spending its budget, gets another steady answer.
-func (m *model) heldTo(held *ir.Var, read *ir.Read, path []*ir.Expr) (body stmts) {
-	answer := at(whole(held), num(1))
-	state := whole(read.View.Var)
-	for _, key := range path {
+func (m *model) heldModel(read *ir.Read, p *ir.Process, n *node) (body stmts) {
+	s := m.steady
+	view := m.layout.ViewOf(read.View)
+	u := use{n.role, read.View.Var, read.View.Depth, steadyAnswers[view]}
+	if !slices.Contains(s.uses, u) {
+		s.uses = append(s.uses, u)
+	}
+	answers := s.part(heldAnswers).get()
+	answer := at(answers, num(slices.Index(s.uses, u)+1))
+	state := whole(u.v)
+	if u.v.PerSelf {
+		state = at(state, named(p.Self))
+	}
+	for _, key := range keysOf(read) {
 		answer = at(answer, key)
 		state = at(state, key)
 	}
-	steady := let(&body, "steady", m.call(steadyAnswers[m.layout.ViewOf(read.View)], state))
-	return append(body, ir.Rewrite(read.Model, func(s ir.Stmt) stmts {
-		y, ok := s.(*ir.Yield)
+	steady := let(&body, "steady", m.call(u.answers, state))
+	return append(body, ir.Rewrite(read.Model, func(stmt ir.Stmt) stmts {
+		y, ok := stmt.(*ir.Yield)
 		if !ok {
-			return stmts{s}
+			return stmts{stmt}
 		}
 		agrees := op(ir.OpIf, op(ir.OpIn, answer, steady), op(ir.OpEq, y.Value, answer), op(ir.OpIn, y.Value, steady))
-		return stmts{await(op(ir.OpIf, nonEmpty(whole(held)), agrees, truth(true))), s}
+		agrees = op(ir.OpIf, nonEmpty(answers), agrees, truth(true))
+		sure := s.part(heldSure).get()
+		agrees = op(ir.OpIf, sure, op(ir.OpEq, steady, op(ir.OpSet, y.Value)), agrees)
+		if view == layout.Timer {
+			unexpired := op(ir.OpUnion, s.part(heldUnexpired).get(), s.part(heldRestarted).get())
+			agrees = op(ir.OpIf, op(ir.OpIn, timerOf(n, u.v), unexpired), op(ir.OpNot, op(ir.OpOr, sure, y.Value)), agrees)
+		}
+		mayRead := op(ir.OpEq, s.part(heldNode).get(), n.key())
+		return stmts{await(op(ir.OpIf, nonEmpty(whole(s.held)), op(ir.OpAnd, mayRead, agrees), truth(true))), stmt}
 	})...)
 }
 
-// keysOf lists the keys at which p's read uses its variable.
-func keysOf(read *ir.Read, p *ir.Process) (path []*ir.Expr) {
-	if read.View.Var.PerSelf {
-		path = append(path, named(p.Self))
-	}
+// keysOf lists the keys of a read's index.
+func keysOf(read *ir.Read) (path []*ir.Expr) {
 	if read.View.Depth == 1 {
-		return append(path, read.Index)
+		return []*ir.Expr{read.Index}
 	}
 	for i := range read.View.Depth {
 		path = append(path, at(read.Index, num(i+1)))
@@ -101,48 +146,34 @@ func (m *model) steadyChoices(state *ir.Expr, depth int, answers string) *ir.Exp
 	}))
 }
 
-// weakenFairness must come after the model's last variable is added, and before the fairness of its own steps.
-func (m *model) weakenFairness() {
-	if len(m.steady) > 0 {
-		m.Model.Fairness = each(m.Model.Fairness, m.weakened)
+// forSomeAnswers says that holds is true of some steady answers to n's reads. known has those of the first uses.
+func (m *model) forSomeAnswers(n *node, known []*ir.Expr, holds func(answers *ir.Expr) *ir.Expr) *ir.Expr {
+	if len(known) == len(m.steady.uses) {
+		return holds(tuple(known...))
 	}
+	rest := func(answer *ir.Expr) *ir.Expr { return m.forSomeAnswers(n, append(slices.Clip(known), answer), holds) }
+	u := m.steady.uses[len(known)]
+	if u.role != n.role {
+		return rest(tuple())
+	}
+	state := whole(u.v)
+	if u.v.PerSelf {
+		state = at(state, n.idOf(u.v.Process))
+	}
+	return over(ir.OpExists, m.steadyChoices(state, u.depth, u.answers), rest)
 }
 
-// weakened is e with an excuse beside each WF and SF. It leaves e and its definitions as they are, since a property may share them.
-func (m *model) weakened(e *ir.Expr) *ir.Expr {
-	if !ir.ReachesOp(e, ir.OpWF, ir.OpSF) {
-		return e
-	}
-	if e.Op == ir.OpWF || e.Op == ir.OpSF {
-		taken := op(ir.OpAnd, e.Args[1], op(ir.OpNot, op(ir.OpUnchanged, e.Args[0])))
-		excused := op(ir.OpAlways, op(ir.OpEventually, m.mayBeDisabled(taken)))
-		if e.Op == ir.OpSF {
-			excused = op(ir.OpEventually, op(ir.OpAlways, m.mayBeDisabled(taken)))
-		}
-		return &ir.Expr{Op: ir.OpOr, Pos: e.Pos, Args: []*ir.Expr{excused, e}}
-	}
-	n := *e
-	n.Args = each(e.Args, m.weakened)
-	if e.Op == ir.OpCall && !e.Def.Recursive && ir.ReachesOp(e.Def.Body, ir.OpWF, ir.OpSF) {
-		n.Def = new(*e.Def)
-		n.Def.Name = m.FreshName("Steady" + e.Def.Name)
-		n.Def.Body = m.weakened(e.Def.Body)
-		return &ir.Expr{Op: ir.OpLet, Pos: e.Pos, Defs: []*ir.Def{n.Def}, Args: []*ir.Expr{&n}}
-	}
-	return &n
+// supposition is a value for the held variable, at the start of a step of n.
+func supposition(n *node, answers, unexpired *ir.Expr, sure bool) *ir.Expr {
+	return tuple(n.key(), answers, unexpired, op(ir.OpSet), truth(sure))
 }
 
-// mayBeDisabled says that action is not enabled in some state that differs from the present one only by steady answers.
-func (m *model) mayBeDisabled(action *ir.Expr) *ir.Expr {
-	var supposed []*ir.Expr
-	for _, s := range m.steady {
-		supposed = append(supposed, over(ir.OpExists, s.choices, func(answers *ir.Expr) *ir.Expr {
-			return op(ir.OpEq, op(ir.OpPrime, whole(s.held)), tuple(answers))
-		}))
-	}
-	others := slices.DeleteFunc(slices.Clone(m.Vars), func(v *ir.Var) bool {
-		return slices.ContainsFunc(m.steady, func(s steadiness) bool { return s.held == v })
-	})
-	supposed = append(supposed, op(ir.OpUnchanged, tuple(each(others, whole)...)), op(ir.OpPrime, op(ir.OpNot, op(ir.OpEnabled, action))))
-	return op(ir.OpEnabled, op(ir.OpAnd, supposed...))
+// suppose says that claim is true of the state that differs from the present one only by a supposition.
+func (m *model) suppose(supposed, claim *ir.Expr) *ir.Expr {
+	held := m.steady.held
+	others := slices.DeleteFunc(slices.Clone(m.Vars), func(v *ir.Var) bool { return v == held })
+	return op(ir.OpEnabled, op(ir.OpAnd,
+		op(ir.OpEq, op(ir.OpPrime, whole(held)), supposed),
+		op(ir.OpUnchanged, tuple(each(others, whole)...)),
+		op(ir.OpPrime, claim)))
 }
