@@ -18,4 +18,4 @@ Found by an independent tester (a model) of the fix for [false suspicions](bug-f
   | 4 | 1,408 | 0.1 s | over 20 s | 3.5 s |
   | 5 | 5,888 | 0.5 s | refused | 27 s |
 
-  An export has a conjunct for each group and each fair process. TLC multiplies these out, so it can check only few of them.
+  TLC checks the export for three nodes in 10 s, and took 36 s before. Its verdict and its count of states are the same as ours.
