@@ -108,6 +108,8 @@ type Role struct {
 	Name  string `json:"name"`
 	Vars  []Var  `json:"vars"`  // in the order of a checkpoint
 	Steps []Step `json:"steps"` // an event names its step by index
+	// HasCourier says that the last id of each of its nodes is a courier's; see Couriers.
+	HasCourier bool `json:"has_courier,omitempty"`
 }
 
 // Node is one member of a group. Runtimes and recordings name it by index.
@@ -127,6 +129,8 @@ type Var struct {
 	Process string `json:"process,omitempty"`
 	Type    *Type  `json:"type"`
 	Durable bool   `json:"durable,omitempty"` // or lazy
+	// ByCourier says that it is a function on the ids of the couriers; see Couriers.
+	ByCourier bool `json:"by_courier,omitempty"`
 }
 
 // Step is one label of one process.

@@ -57,7 +57,7 @@ func inOrder(methods []declared) (decls []tree.Decl) {
 
 func (g *generator) newMachine(role *types.Role) *machine {
 	m := &machine{
-		generator: g, role: role, name: g.globals.fresh(upper(role.Name)), described: schema.Role{Name: role.Name},
+		generator: g, role: role, name: g.globals.fresh(upper(role.Name)), described: schema.Role{Name: role.Name, HasCourier: role.Processes[len(role.Processes)-1].Beside != nil},
 		node: newVar("n").Deref(), tx: newVar("tx"), members: newNamer("index", "decoder"),
 		fields: map[*types.Var]string{}, flushing: map[*types.Var]string{}, flushed: map[*types.Var]string{},
 		selves: map[*types.Process]string{}, labels: map[*types.Process]string{},
@@ -149,7 +149,7 @@ func (m *machine) declare() {
 
 // describeVar adds a variable, and its flushed copies, to the schema.
 func (m *machine) describeVar(v *types.Var) {
-	described := schema.Var{Name: v.Short, Type: describeAs(v.Type, v.Durable || v.Lazy), Durable: v.Durable || v.Lazy}
+	described := schema.Var{Name: v.Short, Type: describeAs(v.Type, v.Durable || v.Lazy), Durable: v.Durable || v.Lazy, ByCourier: v.ByCourier}
 	if v.Owner != nil {
 		described.Process = v.Owner.Name
 	}

@@ -115,6 +115,8 @@ type Var struct {
 	Parts *Expr
 	// Boxes is, for a mailbox, a constant set of such pairs: a reader's id, and a tuple of the key of a box that its node holds.
 	Boxes *Expr
+	// ByCourier says that it is a function on the ids of the processes that carry the messages of mailboxes.
+	ByCourier bool
 	// Feeds is, for a durable outbox, the link on which each letter that is appended to it must travel.
 	Feeds *Var
 }

@@ -188,12 +188,11 @@ type resender struct {
 }
 
 func (n *network) newResender(b *mailbox) resender {
-	const zeros = `[c \in couriers |-> 0]`
 	r := resender{
 		link: n.addResource(b, "link"), acks: n.addResource(b, "acks"), timer: n.addResource(b, "resend"),
-		acknowledged: n.addState(b.v.Name+"_acknowledged", zeros),
-		sent:         n.addState(b.v.Name+"_sent", zeros),
-		received:     n.addState(b.v.Name+"_received", zeros),
+		acknowledged: n.addByCourier(b.v.Name+"_acknowledged", "0"),
+		sent:         n.addByCourier(b.v.Name+"_sent", "0"),
+		received:     n.addByCourier(b.v.Name+"_received", "0"),
 	}
 	r.timer.Timeout = resendPeriod
 	r.sent.Durable = false

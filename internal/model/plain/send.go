@@ -41,7 +41,7 @@ func (d *design) connect() {
 		b.v.Private = true
 		b.v.Durable = d.Durable
 		b.v.Boxes = b.ownedBoxes()
-		n.outboxes[b] = n.addState(b.v.Name+"_outbox", `[c \in couriers |-> <<>>]`)
+		n.outboxes[b] = n.addByCourier(b.v.Name+"_outbox", "<<>>")
 	}
 	for _, p := range d.placed() {
 		n.adaptSteps(p)
@@ -72,6 +72,13 @@ func (n *network) addState(name, init string) *ir.Var {
 	v := n.addVar(name, n.roles[0][0].Pos, n.script().expr(init))
 	v.Private = true
 	v.Durable = n.Durable
+	return v
+}
+
+// addByCourier adds such a variable that has a value for each courier.
+func (n *network) addByCourier(name, init string) *ir.Var {
+	v := n.addState(name, `[c \in couriers |-> `+init+"]")
+	v.ByCourier = true
 	return v
 }
 

@@ -32,11 +32,22 @@ func (f *Folder) requirePlaces(source, target *version) error {
 	return keepPorts(f.addressed(source), ports)
 }
 
-// keepProcesses requires that a process of both versions is on one node in both.
+// keepProcesses requires that a process of both versions is on one node in both. A courier is known by its node, and not by its id.
 func keepProcesses(source, target *schema.Schema) error {
-	for was, n := range source.Nodes {
-		for _, id := range n.IDs {
-			if now := slices.IndexFunc(target.Nodes, func(n schema.Node) bool { return slices.Contains(n.IDs, id) }); now >= 0 && now != was {
+	couriers := schema.CouriersBetween(source, target)
+	declared := func(s *schema.Schema) (ids [][]string) {
+		for i, n := range s.Nodes {
+			if couriers.Has(i) {
+				n.IDs = n.IDs[:len(n.IDs)-1]
+			}
+			ids = append(ids, n.IDs)
+		}
+		return ids
+	}
+	after := declared(target)
+	for was, ids := range declared(source) {
+		for _, id := range ids {
+			if now := slices.IndexFunc(after, func(ids []string) bool { return slices.Contains(ids, id) }); now >= 0 && now != was {
 				return fmt.Errorf("process %s would get another node's data and address: it was on node %d of its group, and is now on node %d\n"+
 					"    hint: declare the processes in the order that they had, and keep those of a [[node]] together", id, was, now)
 			}

@@ -334,6 +334,8 @@ func (f *Folder) requireFit(source, target *version, stop bool) error {
 		return errors.New(embedded + "; stop every machine, and give each the design with instep plan. To go back, add a migration that undoes the last")
 	} else if source.early || target.early {
 		return &NeedsStop{Reason: "the cluster is of an earlier release, whose hosts cannot run beside this one's"}
+	} else if schema.CouriersBetween(source.Schema, target.Schema).Moves() != nil && !stop {
+		return &NeedsStop{Reason: "the largest integer id of the design's processes changes, and its mailboxes' packets depend on that"}
 	} else if host := f.firstRemembered(f.allHosts()); host >= 0 && !stop {
 		return &NeedsStop{Reason: fmt.Sprintf(wouldBeRevived, host)}
 	}

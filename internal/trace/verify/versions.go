@@ -403,11 +403,27 @@ func (n *node) valuesFor(to *model, withVolatile bool) ([]value.Value, error) {
 		if !has {
 			before, has = stored[key]
 		}
+		if couriers := schema.CouriersBetween(passage.From, passage.To); has && role.Vars[k].Process == "" && couriers.Keys(key.name) {
+			before = renumbered(before, couriers.Moves())
+		}
 		if v := role.Vars[k]; has && (v.Durable || withVolatile) {
 			values[k] = passage.Fit(before, v.Type)
 		}
 	}
 	return values, nil
+}
+
+// renumbered gives a function on couriers the ids that they have in another version, if they move.
+func renumbered(f value.Value, moves map[int64]int64) value.Value {
+	if moves == nil {
+		return f
+	}
+	f = f.Plain()
+	var keys []value.Value
+	for i := range f.Len() {
+		keys = append(keys, value.Int(moves[f.Key(i).Int()]))
+	}
+	return value.Func(keys, slices.Clone(f.Items()))
 }
 
 // take gives the node's variables what hold makes of some values from valuesFor.

@@ -81,8 +81,12 @@ func (t transfer) carry(source, target []variable) error {
 	} else if err := route.RequireWhole(); err != nil {
 		return err
 	}
+	stored, err := t.renumbered(durable(source))
+	if err != nil {
+		return err
+	}
 	m := migrator{converter: newConverter(t.from, t.to), versions: t.versions,
-		stored: durable(source), made: map[string]string{}, unmade: map[string]error{}, target: varsOf(t.to, t.index)}
+		stored: stored, made: map[string]string{}, unmade: map[string]error{}, target: varsOf(t.to, t.index)}
 	m.route = &route
 	for _, stage := range route.Stages {
 		if err := m.apply(stage); err != nil {

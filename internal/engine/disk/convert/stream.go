@@ -117,7 +117,7 @@ func (t transfer) survey(s Stored) ([]variable, error) {
 		for i, v := range vars {
 			stored[i].Var = v
 			size := offsets[i+1] - offsets[i]
-			if v.Durable && (size <= mostHeld || t.needsWhole(v)) {
+			if v.Durable && (size <= mostHeld || t.needsWhole(v) || t.isRenumbered(v)) {
 				stored[i].encoded = in.Take(size)
 				continue
 			}
