@@ -22,7 +22,9 @@ func (c Couriers) Has(node int) bool {
 	if node >= min(len(c.from.Nodes), len(c.to.Nodes)) {
 		return false
 	}
-	says := func(s *Schema) bool { return s.Nodes[node].Role < len(s.Roles) && s.Roles[s.Nodes[node].Role].HasCourier }
+	says := func(s *Schema) bool {
+		return s.Nodes[node].Role < len(s.Roles) && s.Roles[s.Nodes[node].Role].HasCourier
+	}
 	isKeyed := func(v Var) bool { return c.Keys(v.Name) }
 	return (says(c.from) || says(c.to)) && c.from.hasVar(isKeyed) && c.to.hasVar(isKeyed)
 }
