@@ -200,6 +200,17 @@ func (v Value) Sub(from, to int64) Value {
 	return BoxSeq(v.Seq().Sub(from, to))
 }
 
+// Tail is Tail(v), of a sequence or a string.
+func (v Value) Tail() Value {
+	if v.Len() == 0 {
+		failf("an empty sequence has no Tail")
+	}
+	return v.Sub(2, v.Len())
+}
+
+// Pop is v := Tail(v).
+func (v *Value) Pop() { *v = v.Tail() }
+
 // Keep is v := SubSeq(v, from, to).
 func (v *Value) Keep(from, to int64) { *v = v.Sub(from, to) }
 

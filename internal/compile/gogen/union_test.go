@@ -32,3 +32,13 @@ func TestUnionsStayUnboxed(t *testing.T) {
 		}
 	}
 }
+
+func TestABoxedStringHasATail(t *testing.T) {
+	t.Parallel()
+	var archetypes []string
+	for _, c := range [][2]string{{`"abc"`, `"bc"`}, {`<<1, 2>>`, `<<2>>`}} {
+		declared := "() variables\n\\* @type: Any;\ns = " + c[0] + ";\n"
+		archetypes = append(archetypes, declared+`{ l: assert Tail(s) = `+c[1]+`; }`, declared+`{ l: s := Tail(s); assert s = `+c[1]+`; }`)
+	}
+	compileAndRun(t, module("", "", "", archetypes...)).agree(t)
+}

@@ -136,7 +136,7 @@ func (c *checker) convert(e *Expr, t *Type) *Expr {
 	from := e.Type
 	out := *e
 	out.Type = t
-	out.test = nil
+	out.test, out.vast = nil, false
 	parts := func(part func(i int) *Type) *Expr {
 		out.Args = make([]*Expr, len(e.Args))
 		for i, a := range e.Args {
@@ -222,7 +222,7 @@ func (c *checker) choice(cond, a, b *Expr) *Expr {
 	if a.test != nil || b.test != nil {
 		e.test = func(x *Expr) *Expr { return c.choice(cond, c.member(x, a), c.member(x, b)) }
 	}
-	return e
+	return madeFrom(e, a, b)
 }
 
 // junction is an And or an Or.

@@ -97,7 +97,7 @@ func (c *checker) constant(def *ir.Def) *Expr {
 	if e.Op == ir.OpInt {
 		e.Str = def.Name
 	} else if body := e; loops && e.Op != OpFail {
-		e = Expr{Op: ir.OpCall, Pos: e.Pos, Type: e.Type, Function: &Function{Def: def, Result: e.Type, Body: &body}, test: e.test}
+		e = Expr{Op: ir.OpCall, Pos: e.Pos, Type: e.Type, Function: &Function{Def: def, Result: e.Type, Body: &body}, test: e.test, vast: e.vast}
 	}
 	c.constants[def] = &e
 	return &e

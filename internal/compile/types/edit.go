@@ -116,11 +116,11 @@ func (c *checker) edit(t *Type, path []*Expr, op ir.Edit, args []*Expr) *Edit {
 // boxedView is the type in which an edit of a boxed value is made.
 func boxedView(op ir.Edit) *Type {
 	switch op {
-	case ir.EditSet, ir.EditConcat, ir.EditSubSeq:
+	case ir.EditSet, ir.EditConcat, ir.EditTail, ir.EditSubSeq:
 		return BoxedType
 	case ir.EditPut, ir.EditMerge, ir.EditRemove, ir.EditRemoveAll:
 		return FuncOf(BoxedType, BoxedType)
-	case ir.EditAppend, ir.EditTail:
+	case ir.EditAppend:
 		return SeqOf(BoxedType)
 	case ir.EditUnion, ir.EditMinus:
 		return SetOf(BoxedType)

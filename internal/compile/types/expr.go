@@ -228,7 +228,7 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 		}
 		return c.op(e.Op, t, append([]*Expr{l}, c.convertAll(args[1:], IntType)...)...)
 	}
-	return c.setOperator(e, args)
+	return madeFrom(c.setOperator(e, args), args...)
 }
 
 // scalarOperators are those whose operands have one fixed type.
@@ -275,7 +275,7 @@ func (c *checker) sequenceOperator(op ir.Op, s *Expr, indices []*Expr) *Expr {
 		s = c.convert(s, BytesType)
 	case op == ir.OpLen && s.Type.isSeq() && kind != Seq && Total(s, noneKnown):
 		return c.integer(s.Type.Len + int64(len(s.Type.Items)))
-	case kind != Boxed || op == ir.OpTail:
+	case kind != Boxed:
 		s = c.sequence(s)
 	}
 	switch {

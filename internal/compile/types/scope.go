@@ -76,7 +76,7 @@ func (sc *scope) find(key ir.Name) *binding {
 func (c *checker) use(b *binding) *Expr {
 	if b.value == nil {
 		b.value = c.expr(b.source, b.scope)
-		if b.value.Op == OpFail && b.moment != nil {
+		if standsForItself(b.value) && b.moment != nil {
 			b.scope = b.scope.at(b.moment)
 			b.value = c.expr(b.source, b.scope)
 		}
@@ -87,7 +87,7 @@ func (c *checker) use(b *binding) *Expr {
 		v.Local.Name = l.Name
 		v.Local.unnamed = false
 	}
-	if l == nil || l.Value != nil || isLiteral(v) || v.apart || v.Op == OpSelf || v.Op == ir.OpBound || v.Op == OpFail {
+	if l == nil || l.Value != nil || isLiteral(v) || v.apart || v.Op == OpSelf || v.Op == ir.OpBound || v.Op == OpFail || b.pinned && v.vast {
 		return v
 	}
 	if !b.pinned && (b.once || v.Op == ir.OpVar || v.Op == ir.OpRange && Total(c.op(ir.OpTuple, v.Type, v.Args...), noneKnown)) {
@@ -97,7 +97,7 @@ func (c *checker) use(b *binding) *Expr {
 	l.Value = v
 	b.value = c.ref(l)
 	if !b.pinned && v.Op != ir.OpSet {
-		b.value.test = v.test
+		b.value.test, b.value.vast = v.test, v.vast
 	}
 	return b.value
 }
@@ -170,7 +170,7 @@ func isMapping(d *ir.Def) bool { return len(d.Params) == 0 && d.Body != nil && d
 
 // around wraps body in a Let of the bindings that it used.
 func (c *checker) around(bindings []*binding, body *Expr) *Expr {
-	let := Expr{Op: ir.OpLet, Type: body.Type, Args: []*Expr{body}, test: body.test}
+	let := Expr{Op: ir.OpLet, Type: body.Type, Args: []*Expr{body}, test: body.test, vast: body.vast}
 	for _, b := range bindings {
 		if b.local != nil && b.local.Value != nil {
 			let.Locals = append(let.Locals, b.local)

@@ -39,6 +39,17 @@ func (c *checker) span(lo, hi *Expr) *Expr {
 	return c.op(ir.OpRange, SetOf(IntType), lo, hi)
 }
 
+// interval is lo..hi as a design writes it. Unlike the indices of a sequence, it may be of any size.
+func (c *checker) interval(lo, hi *Expr) *Expr {
+	built := c.span(lo, hi)
+	if _, isSmall := constants(built); isSmall || built.Op == OpFail {
+		return built
+	}
+	set := c.tested(built, true, func(x *Expr) *Expr { return c.member(x, built) })
+	set.vast = true
+	return set
+}
+
 // domain is DOMAIN f.
 func (c *checker) domain(f *Expr) *Expr {
 	f = c.convert(f, f.Type.structured())
@@ -91,7 +102,7 @@ func (c *checker) member(x, s *Expr) *Expr {
 	if x.Type.Kind == None || s.Type.Kind == None {
 		return deadIn([]*Expr{x, s})
 	}
-	if s.test != nil && s.Op != ir.OpSet {
+	if s.test != nil && s.Op != ir.OpSet && s.Op != ir.OpRange {
 		return c.let("x", x, s.test)
 	}
 	s = c.set(s)
@@ -267,7 +278,11 @@ func (c *checker) comprehension(e *ir.Expr, sc *scope) *Expr {
 		set := c.domainOf(e.Binders, sc)
 		body := func(x *Expr) *Expr { return c.expr(e.Args[0], c.bindKey(e.Binders, sc, x)) }
 		if e.Op == ir.OpFilter {
-			return c.filter(set, e.Binders[0].Names[0].Name, body)
+			kept := c.filter(set, e.Binders[0].Names[0].Name, body)
+			if set.Op == ir.OpRange {
+				return kept // it is named to be gone through, and so is computed once
+			}
+			return madeFrom(kept, set)
 		}
 		return c.each(e.Op, set, e.Binders[0].Names[0].Name, body)
 	}
@@ -319,6 +334,19 @@ func (c *checker) tested(set *Expr, worthwhile bool, test func(*Expr) *Expr) *Ex
 	}
 	return &out
 }
+
+// madeFrom marks a set that has a test as vast if one of its sources is.
+func madeFrom(set *Expr, sources ...*Expr) *Expr {
+	if set.test == nil || !slices.ContainsFunc(sources, func(s *Expr) bool { return s.vast || isInfinite(s) }) {
+		return set
+	}
+	marked := *set
+	marked.vast = true
+	return &marked
+}
+
+// standsForItself reports whether a name of e is better not given its value, which a test of membership does not need.
+func standsForItself(e *Expr) bool { return e.Op == OpFail || e.vast }
 
 // isInfinite reports whether a set can be tested but not built.
 func isInfinite(set *Expr) bool { return set.Op == OpFail && set.test != nil }
@@ -398,7 +426,7 @@ func (c *checker) setOperator(e *ir.Expr, args []*Expr) *Expr {
 	case ir.OpSet:
 		return c.setOf(args...)
 	case ir.OpRange:
-		return c.span(args[0], args[1])
+		return c.interval(args[0], args[1])
 	case ir.OpIn:
 		return c.member(args[0], args[1])
 	case ir.OpNotIn:

@@ -1,0 +1,30 @@
+package gogen_test
+
+import "testing"
+
+// A test of membership builds no range, however the range comes to it, and sees the bounds as they were when it was named.
+func TestANamedRangeIsNotBuilt(t *testing.T) {
+	t.Parallel()
+	var archetypes []string
+	for _, statement := range []string{
+		`assert Both(x, 5, 0..Most) /\ ~Both(x, -1, 0..Most)`,
+		`assert Both(x, 5, 0..n + 1)`,
+		`assert x \in Allowed(n) /\ 101 \notin Allowed(0 - n)`,
+		`with (v = 1..Most) { assert x \in v /\ x - 3 \notin v; }`,
+		`with (v = x..n) { x := 7; n := 8; assert 3 \in v /\ 2 \notin v /\ 9 \in v; }`,
+		`with (v = 1..x) { x := 7; assert Cardinality(v) = 3 /\ {i + 1 : i \in v} = {2, 3, 4}; }`,
+		`with (v = (1..Most) \ {4}) { assert x \in v /\ x + 1 \notin v; }`,
+		`with (v = IF x = 3 THEN Nat ELSE 0..3) { x := 7; assert x \in v; }`,
+		`with (v = IF x = 7 THEN Nat ELSE {3}) { x := 7; assert x \notin v /\ Cardinality(v) = 1; }`,
+		`with (v = CASE x = 7 -> {} [] OTHER -> Nat) { x := 7; assert x \in v; }`,
+		`with (v = {i \in IF x = 7 THEN {} ELSE Nat : i > x}) { x := 7; assert x \in v /\ 3 \notin v; }`,
+		`with (v = SUBSET (IF x = 7 THEN {} ELSE Nat)) { x := 7; assert {x} \in v; }`,
+		`with (v = [amount : 1..Most]) { assert [amount |-> x] \in v; }`,
+	} {
+		archetypes = append(archetypes, `() variables x = 3, n = Most; { l: `+statement+`; }`)
+	}
+	const definitions = `Most == 1000000000
+Both(a, b, S) == a \in S /\ b \in S
+Allowed(k) == IF k > 0 THEN 1..k ELSE 1..100`
+	compileAndRun(t, module(definitions, "", "", archetypes...)).agree(t)
+}

@@ -1,0 +1,20 @@
+# A range or a choice of sets that had a name was built, and stopped the node
+
+**Found by** an independent tester (a model) of compiled code. `Both(a, b, 0..MaxAmount)`, `with (S = 1..MaxAmount)` and `with (S = IF c THEN Nat ELSE 0..3)`
+passed the gate, in which `MaxAmount` is 3, and stopped the node at the first test of membership. Writing the test found a wrong answer as well:
+with `CASE c -> {} [] OTHER -> Nat`, the named set had the type of an empty one, so `x \in S` was compiled to `FALSE`.
+
+**Cause.** The compiler keeps a test of membership beside a set that need not be built. A range had none, so it went to a Go function as a built set.
+A `with` dropped the test unless the whole value was infinite. The evaluator and the replay built a range whose bounds read a variable.
+
+**Fix.** A written range has a test, and the mark `vast`, which goes on to each tested set that is made from it or from an infinite set (`types/set.go`).
+A `with` of such a set stands for its text, with the variables as they were. The evaluator and the replay keep a named range's bounds.
+
+**What failed.** I first changed only the evaluator, and the test showed that the replay has a rule of its own for `with`.
+
+**Left as it is.** A range in a record's field, or a filter of a range that `with` names, is built, as the manual says of all but tests.
+`verify` builds a choice of ranges that `with` names if it reads a variable, and reports a gap beyond its limit.
+
+**Test.** `TestANamedRangeIsNotBuilt` in `compile/gogen`.
+
+**Cost.** The Go code of the bundled designs is the same. A named range that is gone through twice is built twice.
