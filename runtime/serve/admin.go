@@ -44,6 +44,7 @@ func (s *server) openAdmin() error {
 	mux.Handle("POST "+admin.RosterPath, endpoint(s.exchange))
 	mux.Handle("POST "+admin.OrderPath, endpoint(s.order))
 	mux.Handle("POST "+admin.RestartPath, endpoint(s.restart))
+	mux.Handle("POST "+admin.TurnPath, endpoint(s.restartInTurn))
 	mux.HandleFunc("GET "+admin.PositionsPath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(s.config.Design.Positions)
 	})
@@ -101,7 +102,9 @@ func endpoint[In, Out any](f func(context.Context, In) (Out, error)) http.Handle
 func (s *server) status(w http.ResponseWriter, r *http.Request) {
 	endpoint(func(ctx context.Context, _ struct{}) (*admin.Report, error) {
 		report := s.report(ctx)
+		report.Leaving = s.leaving.Load() > 0
 		if r.URL.Query().Has(admin.CheckQuery) {
+			report.Successors = notedSuccessors(s.machine.Dir)
 			if err := s.checkRestart(); err != nil {
 				report.Obstacle = err.Error()
 			}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"instep/gateway/jsonport"
@@ -54,6 +55,7 @@ type server struct {
 	health     *health  // any goroutine may use it
 	nextSample time.Duration
 	troubles   troubles
+	successors successors
 
 	pinned  bool         // the loop has a core of its own, and none to spare
 	mayPart bool         // the clients may get a thread of their own
@@ -80,7 +82,8 @@ type server struct {
 	callers map[string]*caller // the program's, by resource
 	stopped chan struct{}
 
-	drain   *drain // nil until it is told to stop
+	leaving atomic.Int32 // how many turns to restart it has taken, or is testing
+	drain   *drain       // nil until it is told to stop
 	halt    bool
 	again   bool  // start again after stopping
 	failure error // why it halts, if not because it was told to
@@ -153,6 +156,8 @@ func (s *server) serve() error {
 		}
 	}
 	s.health.enter(admin.Stopping, "")
+	s.noteSuccessors()
+	defer s.successors.writers.Wait()
 	if err := errors.Join(s.host.Stop(), s.failure); err != nil {
 		return err
 	}

@@ -1,10 +1,13 @@
 package serve
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +19,7 @@ import (
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
 	"instep/runtime/node"
 )
@@ -67,9 +71,11 @@ func becomeChosen(config host.Config) error {
 	if errors.Is(err, wal.ErrUnsettled) {
 		// The host was killed, or is back on a copy from before the upgrade. Only the version that took its last steps can replay them.
 		settle := exec.Command(folder.VersionBinary(written.Hash), "settle", "--dir", folder.Dir, "--id", strconv.Itoa(id))
-		settle.Stderr = os.Stderr
+		var said bytes.Buffer
+		settle.Stderr = io.MultiWriter(os.Stderr, &said)
 		if err := settle.Run(); err != nil {
-			return fmt.Errorf("the version that wrote the log did not settle it: %w", err)
+			// Tools show only a host's last message, so that must have the reason.
+			return fmt.Errorf("the version that wrote the log did not settle it: %s", cmp.Or(machine.StopReason(said.Bytes()), err.Error()))
 		}
 		err = tryConversion(config)
 	}

@@ -299,7 +299,7 @@ func (f *Folder) runForHosts(ctx context.Context, binary, command string, hosts 
 			cmd := exec.CommandContext(ctx, binary, command, "--dir", f.Dir, "--id", strconv.Itoa(id))
 			cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 			if said, err := cmd.CombinedOutput(); err != nil {
-				if reason := stopReason(said); reason != "" {
+				if reason := machine.StopReason(said); reason != "" {
 					return fmt.Errorf("host %d: %s", id, reason)
 				}
 				return fmt.Errorf("host %d: %w\n%s", id, err, bytes.TrimSpace(said))

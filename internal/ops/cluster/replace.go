@@ -23,11 +23,12 @@ type Replacement struct {
 	Machines []string `json:"machines"`
 	Unheard  []string `json:"unheard"` // other machines, that have not confirmed
 	// Outnumbered lists the groups of which the old machines are a majority by themselves.
-	Outnumbered []int    `json:"outnumbered,omitempty"`
-	Warning     string   `json:"warning,omitempty"`
-	awaited     []string // those of Unheard that share a group with an old machine
-	unmoved     []string // those of Machines that an earlier run gave their addresses
-	dir         string
+	Outnumbered []int  `json:"outnumbered,omitempty"`
+	Warning     string `json:"warning,omitempty"`
+	// Unmoved lists those of Machines that an earlier run gave their addresses. Nothing at those addresses is fenced.
+	Unmoved []string `json:"unmoved,omitempty"`
+	awaited []string // those of Unheard that share a group with an old machine
+	dir     string
 }
 
 func (r *Replacement) String() string {
@@ -44,7 +45,7 @@ func (r *Replacement) String() string {
 	for _, name := range r.Machines {
 		text += "\n  bin/node run --dir . --machine " + name
 	}
-	for _, name := range r.unmoved {
+	for _, name := range r.Unmoved {
 		text += "\nAn earlier run gave " + name + " this address. No machine that has run there since is fenced."
 	}
 	return strings.TrimSpace(text + "\n" + r.Warning)
@@ -73,7 +74,7 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 	}
 	leaving := slices.DeleteFunc(f.allHosts(), func(h int) bool { return planned.Hosts[h].Generation == f.Hosts[h].Generation })
 	unmoved := slices.DeleteFunc(f.allHosts(), func(h int) bool { return slices.Contains(staying, h) || slices.Contains(leaving, h) })
-	r.unmoved = f.machinesOf(unmoved)
+	r.Unmoved = f.machinesOf(unmoved)
 	if err := f.refuseReplacedFolder(planned); err != nil {
 		return nil, err
 	} else if err := f.refuseReusedAddress(ctx, unmoved); err != nil {
@@ -180,12 +181,16 @@ func (f *Folder) refuseReusedAddress(ctx context.Context, unmoved []int) error {
 	if len(unmoved) == 0 {
 		return nil
 	}
-	reports := f.Status(ctx).reports
+	reports := make([]*admin.Report, len(f.Hosts))
+	admin.Each(f.allHosts(), func(host int) (err error) {
+		reports[host], err = f.admin.Check(ctx, host)
+		return err
+	})
 	for _, host := range unmoved {
 		h := f.Hosts[host]
 		gone := false
 		for _, report := range reports {
-			gone = gone || report != nil && report.Met[host] == h.Generation && reports[host] == nil
+			gone = gone || report != nil && max(report.Met[host], report.Successors[host]) == h.Generation && reports[host] == nil
 		}
 		if gone || h.Generation == 1 {
 			return fmt.Errorf("nothing was changed: machine %s has that address now, and a new one there could not be told from it\n"+

@@ -202,6 +202,12 @@ func TestAMachineIsNotReplacedAtItsOwnAddress(t *testing.T) {
 	repeat()
 	f.stop(2)
 	requireRefusal()
+
+	// The others still know that it has run there, once they have all restarted.
+	f.stop(0, 1)
+	f.start(0)
+	f.start(1)
+	requireRefusal()
 }
 
 func TestAnOldMachinesFolderNeverGetsTheNextSecret(t *testing.T) {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/machine"
 )
 
 // Restart restarts every host, or those of some machines, but for embedded ones, without a stop in
@@ -108,21 +110,12 @@ func (f *Folder) groupsOn(hosts ...int) (groups []int) {
 func (f *Folder) restartTogether(ctx context.Context, hosts []int, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	groups := f.groupsOn(hosts...)
-	whole := func(s *Status) (bool, error) {
-		return !slices.ContainsFunc(s.Nodes, func(n Node) bool {
-			return !n.Well() && !n.failed && !n.Embedded && slices.Contains(groups, n.Group)
-		}), nil
-	}
-	before, err := f.await(ctx, whole)
+	told, err := f.tellInTurn(ctx, hosts)
 	if err != nil {
 		return err
 	}
-	if err := firstError(admin.Each(hosts, func(host int) error { return f.admin.Restart(ctx, host) })); err != nil {
-		return err
-	}
 	back, err := f.await(ctx, func(s *Status) (bool, error) {
-		return !slices.ContainsFunc(hosts, func(h int) bool { return s.reports[h] == nil || s.reports[h].Started.Equal(before.reports[h].Started) }), nil
+		return !slices.ContainsFunc(hosts, func(h int) bool { return s.reports[h] == nil || s.reports[h].Started.Equal(told[h]) }), nil
 	})
 	if err != nil {
 		return err
@@ -134,9 +127,57 @@ func (f *Folder) restartTogether(ctx context.Context, hosts []int, timeout time.
 				return false, nil
 			}
 		}
-		return whole(s)
+		return f.areWhole(s, hosts), nil
 	})
 	return err
+}
+
+// areWhole reports whether the groups of some hosts have every node that can be expected.
+func (f *Folder) areWhole(s *Status, hosts []int) bool {
+	groups := f.groupsOn(hosts...)
+	return !slices.ContainsFunc(s.Nodes, func(n Node) bool {
+		return !n.Well() && !n.failed && !n.Embedded && slices.Contains(groups, n.Group)
+	})
+}
+
+// turnPause is the longest pause before hosts that have stood back for each other are asked again.
+const turnPause = 200 * time.Millisecond
+
+// tellInTurn tells hosts to restart once their groups are whole. It gives the start of each process that took the order.
+func (f *Folder) tellInTurn(ctx context.Context, hosts []int) (map[int]time.Time, error) {
+	told := map[int]time.Time{}
+	for {
+		s, err := f.await(ctx, func(s *Status) (bool, error) { return f.areWhole(s, hosts), nil })
+		if err != nil {
+			return nil, err
+		}
+		failed := admin.Each(hosts, func(host int) error { return f.restartInTurn(ctx, s, host) })
+		for _, host := range hosts {
+			if failed[host] == nil {
+				told[host] = s.reports[host].Started
+			} else if !errors.Is(failed[host], admin.ErrOutOfTurn) {
+				return nil, failed[host]
+			}
+		}
+		if len(failed) == 0 {
+			return told, nil
+		}
+		hosts = slices.Sorted(maps.Keys(failed))
+		if machine.Sleep(ctx, rand.N(turnPause)) != nil {
+			return nil, errors.Join(&NotReady{Last: s}, firstError(failed))
+		}
+	}
+}
+
+// restartInTurn tells a host to restart, unless another command has taken one of the peers that a status shows at work.
+func (f *Folder) restartInTurn(ctx context.Context, s *Status, host int) error {
+	turn := admin.Turn{Staying: map[int]time.Time{}}
+	for _, peer := range f.Peers(host) {
+		if report := s.reports[peer]; report != nil && !f.Hosts[peer].Embedded {
+			turn.Staying[peer] = report.Started
+		}
+	}
+	return f.admin.RestartInTurn(ctx, host, turn)
 }
 
 func firstError(failed map[int]error) error {

@@ -146,6 +146,7 @@ func (r *roller) replaceOrigin(ctx context.Context) error {
 	}
 	// A roller with one version begins no upgrade on the machines.
 	move := newRoller(r.Folder, r.target, r.target, r.UpgradeOptions)
+	move.Stop = true
 	move.bundles = []*versions.Bundle{bundle}
 	if err := move.prepareMachines(ctx, s); err != nil {
 		return err
@@ -157,7 +158,7 @@ func (r *roller) replaceOrigin(ctx context.Context) error {
 	if len(hosts) > 0 {
 		r.progress("restarting all hosts of the earlier release at once")
 	}
-	if err := firstError(move.restartAsTarget(ctx, hosts)); err != nil {
+	if err := firstError(move.restartAsTarget(ctx, s, hosts)); err != nil {
 		return r.unfinished(err.Error())
 	}
 	for _, host := range hosts {

@@ -40,7 +40,7 @@ func (r *roller) nextRound(ctx context.Context, s *Status, pending, lost []int) 
 		return nil
 	}
 	r.progress("restarting %s; %d of %d still to go after that", diag.Count(len(round), "host"), len(pending)+len(lost)-len(round), len(r.Hosts))
-	failed := r.restartAsTarget(ctx, round)
+	failed := r.restartAsTarget(ctx, s, round)
 	for _, host := range round {
 		if failed[host] != nil {
 			r.waitsFor = failed[host].Error()
@@ -102,12 +102,15 @@ func (r *roller) isJammed(group []Node) bool {
 }
 
 // restartAsTarget tells hosts to drain, and to start again as the target.
-func (r *roller) restartAsTarget(ctx context.Context, hosts []int) map[int]error {
+func (r *roller) restartAsTarget(ctx context.Context, s *Status, hosts []int) map[int]error {
 	return admin.Each(hosts, func(host int) error {
 		if err := r.chooseTarget(ctx, host); err != nil {
 			return err
 		}
-		return r.admin.Restart(ctx, host)
+		if r.Stop {
+			return r.admin.Restart(ctx, host)
+		}
+		return r.restartInTurn(ctx, s, host)
 	})
 }
 

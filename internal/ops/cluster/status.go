@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"instep/internal/engine/clients/port"
@@ -190,7 +188,7 @@ func (f *Folder) ask(ctx context.Context, host int) hostStatus {
 	pid, here := machine.Holder(f.Dir, machine.HostLock(host))
 	// Whoever listens at the address of a host that is down must not be sent the token.
 	if !here && f.Local() && !f.runsElsewhere(host) {
-		return hostStatus{role: RoleDown, problem: stopReason(f.LastMessage(host))}
+		return hostStatus{role: RoleDown, problem: machine.StopReason(f.LastMessage(host))}
 	}
 	report, err := f.admin.Status(ctx, host)
 	// A host knows its pid only in its own PID namespace, which for a host on this machine may not be ours.
@@ -200,7 +198,7 @@ func (f *Folder) ask(ctx context.Context, host int) hostStatus {
 	refused := errors.Is(err, syscall.ECONNREFUSED)
 	switch {
 	case refused && !f.Running(host):
-		return hostStatus{role: RoleDown, problem: stopReason(f.LastMessage(host))}
+		return hostStatus{role: RoleDown, problem: machine.StopReason(f.LastMessage(host))}
 	case errors.Is(err, admin.ErrHung):
 		return hostStatus{pid: pid, role: RoleHung, problem: err.Error()}
 	case err != nil:
@@ -211,15 +209,6 @@ func (f *Folder) ask(ctx context.Context, host int) hostStatus {
 		return hostStatus{pid: pid, role: string(report.State), problem: report.Problem}
 	}
 	return hostStatus{pid: pid, report: report, role: RoleDown}
-}
-
-// stopReason is the error with which a node binary stopped by itself, if its messages end so.
-func stopReason(messages []byte) string {
-	_, reason, _ := strings.Cut(strings.TrimSpace(string(messages)), " level=ERROR msg=stopped reason=")
-	if unquoted, err := strconv.Unquote(reason); err == nil {
-		reason = unquoted
-	}
-	return strings.Join(strings.Fields(reason), " ")
 }
 
 // compare fills in what a group's nodes say about each other, and reports whether the group serves.

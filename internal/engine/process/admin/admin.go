@@ -42,7 +42,7 @@ const (
 // ClusterHeader names the cluster that a tool means to reach.
 const ClusterHeader = "Instep-Cluster"
 
-// CheckQuery, added to StatusPath, asks the host also whether it could start again.
+// CheckQuery, added to StatusPath, asks the host also whether it could start again, and for its Successors.
 const CheckQuery = "check"
 
 // State says why a host runs no steps.
@@ -79,6 +79,8 @@ type Report struct {
 	Problem string `json:"problem,omitempty"`
 	// Draining says that the host still runs steps, and has been told to stop or restart.
 	Draining bool `json:"draining,omitempty"`
+	// Leaving says that the host has been given a Turn, and has not turned that down.
+	Leaving bool `json:"leaving,omitempty"`
 	// Unproven says that the host does not know yet whether its data is fit for its design.
 	Unproven bool `json:"unproven,omitempty"`
 	// Obstacle is why the host could not start again, if it was asked with CheckQuery.
@@ -87,6 +89,8 @@ type Report struct {
 	Backup *BackupPort `json:"backup,omitempty"`
 	// Met has the generation of each host that has been connected to it since it started.
 	Met map[int]int `json:"met,omitempty"`
+	// Successors has, if it was asked with CheckQuery, the generation of each replacement that its machine has ever met.
+	Successors map[int]int `json:"successors,omitempty"`
 	// Recorded is the end of its log, in bytes, and Checked how far the checker has passed it.
 	Recorded int64        `json:"recorded"`
 	Checked  int64        `json:"checked"`
@@ -169,7 +173,7 @@ func (c *Client) Status(ctx context.Context, host int) (*Report, error) {
 	return c.status(ctx, host, StatusPath)
 }
 
-// Check is Status, with the report's Obstacle.
+// Check is Status, with the report's Obstacle and Successors.
 func (c *Client) Check(ctx context.Context, host int) (*Report, error) {
 	return c.status(ctx, host, StatusPath+"?"+CheckQuery)
 }

@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -184,6 +185,15 @@ func (m Machine) spawn(title, lock, program string, args ...string) (*Process, e
 
 // LastMessage is the last line of a host's LogFile.
 func (m Machine) LastMessage(host int) []byte { return lastLine(m.LogFile(host)) }
+
+// StopReason is the error with which a node binary stopped by itself, if its messages end so.
+func StopReason(messages []byte) string {
+	_, reason, _ := strings.Cut(strings.TrimSpace(string(messages)), " level=ERROR msg=stopped reason=")
+	if unquoted, err := strconv.Unquote(reason); err == nil {
+		reason = unquoted
+	}
+	return strings.Join(strings.Fields(reason), " ")
+}
 
 func lastLine(name string) []byte {
 	text, _ := os.ReadFile(name)

@@ -259,6 +259,7 @@ func (f Folder) Chosen(host int) Choice {
 }
 
 // Finish installs a version, which every host must be running, and ends the upgrade.
+// The earlier binaries stay, since only the version that wrote an old disk can replay the end of its log.
 func (f Folder) Finish(hash string) error {
 	from, _ := f.UnderWay()
 	if from == "" && f.Installed() == hash {
@@ -285,7 +286,7 @@ func (f Folder) Finish(hash string) error {
 	if err := f.write(f.bin("design-hash"), []byte(hash), 0o600); err != nil {
 		return err
 	}
-	return errors.Join(f.Abandon(), f.prune(hash, replaced))
+	return f.Abandon()
 }
 
 // replaceDesign works file by file, so that design/ is never missing.
@@ -310,15 +311,4 @@ func (f Folder) Abandon() error {
 		err = errors.Join(err, os.Remove(f.bin("versions", name)))
 	}
 	return errors.Join(err, os.RemoveAll(f.bin("upgrade")), deploy.SyncDir(f.bin()))
-}
-
-// prune deletes the binaries of all versions but two.
-func (f Folder) prune(installed, previous string) error {
-	entries, err := os.ReadDir(f.bin("versions"))
-	for _, entry := range entries {
-		if hash := entry.Name(); hash != installed && hash != previous {
-			err = errors.Join(err, os.RemoveAll(f.VersionBinary(hash)))
-		}
-	}
-	return err
 }
