@@ -70,8 +70,9 @@ type progress struct {
 
 // succession is what is known of the part that follows a copy.
 type succession struct {
-	successor uint64 // the clock at which it begins; 0 if that is not known yet, and the highest if none is to come
-	isLive    bool   // the copy's stream goes on
+	successor  uint64 // the clock at which it begins; 0 if that is not known yet, and the highest if none is to come
+	isLive     bool   // the copy's stream goes on
+	generation int    // of the machine from which that comes
 }
 
 // stuck is where a reader last fell short of the end that it had been promised.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -225,10 +226,11 @@ func (n *node) judgeSighting(s sighting) bool {
 			problem = "had given that up before the requests arrived"
 		}
 	}
+	gap = cmp.Or(gap, peer.undecidable(n, s.at.clock))
 	read := &receipt{at: s.at, owed: s.owed}
 	switch {
 	case peer.published.isLoaded && peer.published.value == s.value, n.excuses(read, peer):
-	case peer.host.horizon < s.at.clock || peer.err != nil || peer.contests(s.at.clock):
+	case peer.host.horizon < s.at.clock || peer.err != nil || peer.contests(n, s.at.clock):
 		return false
 	case peer.failure != nil && earlier(peer.failure, n.failureAt(LayerResource, s.at)) == peer.failure:
 		return false

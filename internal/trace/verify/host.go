@@ -18,9 +18,7 @@ type host struct {
 	follows      bool
 	awaited      *atomic.Bool // that of its cursor
 	awaitedSince time.Time
-	// No later part can explain a read up to uncontested. That goes on to contestedUpTo, if the stream stays live.
-	uncontested, contestedUpTo uint64
-	contestedSince             time.Time
+	contests     map[*host]*contest // by reader
 
 	stretch        // the last, whose batches are valid only in its round
 	bytes    int64 // that have been replayed, without repeats

@@ -421,9 +421,12 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	}
 	// If the sender's log has not come as far as the read, it may yet bring the message or its boot.
 	hasPassed := sender.host.horizon >= read.at.clock
+	if b == nil && gap == nil {
+		gap = sender.undecidable(n, read.at.clock)
+	}
 	switch {
 	case n.excuses(read, sender):
-	case b == nil && hasPassed && sender.contests(read.at.clock):
+	case b == nil && hasPassed && sender.contests(n, read.at.clock):
 		return false
 	case gap != nil && (b != nil || hasPassed):
 		sender.noteUnrecorded(gap, read.at.clock)

@@ -33,8 +33,8 @@ type losses struct {
 	past            uint64 // the highest clock in the parts that this check has left
 	// uncomparedUntil is the clock of the last read of the node's that this check has not compared with its sending.
 	uncomparedUntil uint64
-	// contested is the clock of the round's first read of the node's that a later part may explain, or 0.
-	contested uint64
+	// contested has, by reader, the clock of the round's first read of the node's that a later part may explain.
+	contested map[*host]uint64
 	// former is the node as it left a part, while it lags: while its state in the next is not its latest.
 	former    *node
 	isLagging bool

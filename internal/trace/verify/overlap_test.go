@@ -1,6 +1,8 @@
 package verify_test
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -55,5 +57,27 @@ func TestAMessageThatNoMachineSentFailsWhileItsHostsStreamStaysLive(t *testing.T
 	got := r.run(k.alone(r), verify.Options{Follow: true, Patience: time.Second})
 	if got.Result != verify.Fail || !strings.Contains(got.FirstBad.Reason, "never") {
 		t.Error(got)
+	}
+}
+
+func TestAKeeperThatNeverHearsOfAReplacementGivesAGapAndNoFailure(t *testing.T) {
+	t.Parallel()
+	r, old := simulate(t, "wipe-long"), simulate(t, "wipe-fenced-before")
+	for name, generation := range map[string]int{"its readers know the new machine": 2, "its readers do not answer": 0} {
+		k := keeperOf(r, 1)
+		k.add(old, 1, whole, mirror.Live)
+		recording := k.alone(r)
+		recording.Generation = func(int, int) int { return generation }
+		isDoubt := func(g verify.Gap) bool { return strings.Contains(g.Reason, "replacement") }
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		got, err := verify.Run(ctx, r.open(), recording, verify.Options{Follow: true, Patience: time.Second, Report: func(sofar *verify.Result) {
+			if slices.ContainsFunc(sofar.Gaps, isDoubt) {
+				stop()
+			}
+		}})
+		stop()
+		if err != nil || got.Result != verify.Gaps || !slices.ContainsFunc(got.Gaps, isDoubt) {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
 	}
 }

@@ -24,6 +24,9 @@ type Recording struct {
 	// Sources, if set, gives the folder of the version of the design whose schema has a hash, or "".
 	// A check follows nodes through the versions that it has.
 	Sources func(hash string) string
+	// Generation, if set, asks a reader's host for the latest generation of a sender's machine that it may have
+	// talked to so far. It gives 0 if that cannot be learnt.
+	Generation func(reader, sender int) int
 }
 
 // Host says where one process's recording can be read.
@@ -112,6 +115,7 @@ func describe(c *deploy.Cluster) Recording {
 	r.Design = filepath.Join(c.Dir, "design")
 	r.Installed = versions.Folder{Cluster: c}.Installed
 	r.Sources = versions.Folder{Cluster: c}.Sources
+	r.Generation = func(reader, sender int) int { return askGeneration(c.Current(), reader, sender) }
 	r.Hosts = make([]Host, len(c.Hosts))
 	for id := range r.Hosts {
 		r.Hosts[id].Machine = c.Hosts[id].Machine

@@ -175,6 +175,7 @@ func (c *Copier) Begin(g Grant) error {
 	p.status.Heard = g.Clock
 	p.status.HeardBranch = g.Branch
 	p.status.HeardFlushed = g.Flushed
+	p.status.Generation = g.generation
 	p.status.State = Behind
 	p.status.WasLive = false
 	c.receiving = p

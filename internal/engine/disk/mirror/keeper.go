@@ -254,11 +254,12 @@ func (k *Keeper) session(ctx context.Context, c *Copier) error {
 	if err != nil || json.Unmarshal(answer, &grant) != nil {
 		return c.Unreachable()
 	}
+	grant.generation = client.Generation(c.Host)
 	if err := c.Begin(grant); err != nil {
 		return errors.Join(err, c.End(false))
 	}
 	wakeAt(conn, wakeBytes)
-	byHost, err := k.receive(ctx, c, conn, client.Generation(c.Host))
+	byHost, err := k.receive(ctx, c, conn, grant.generation)
 	return errors.Join(err, c.End(byHost))
 }
 

@@ -117,6 +117,9 @@ func TestAKeeperLeavesAMachineThatIsReplacedWhileItRuns(t *testing.T) {
 				statuses = append(statuses, status)
 			}
 		}
+		if got := statuses[generation].Generation; got != generation+1 {
+			t.Errorf("the copy of machine %d says that it is of machine %d", generation+1, got)
+		}
 		if h == successor && !statuses[0].WasLive {
 			t.Errorf("nothing shows where the old machine's log was left: %+v", statuses[0])
 		}

@@ -51,6 +51,8 @@ type Status struct {
 	HeardBranch uint64 `json:"heard_branch,omitempty"`
 	// HeardFlushed is that grant's Flushed. A power cut may take what lies beyond.
 	HeardFlushed int64 `json:"heard_flushed,omitempty"`
+	// Generation is that of the machine that the keeper took for the host's when it last began a stream. Earlier releases give none.
+	Generation int `json:"generation,omitempty"`
 	// WasLive says that the stream was live until the host's end of it broke, so that at most an instant is missing.
 	WasLive bool `json:"was_live,omitempty"`
 	// Lacking says that a check cannot start in the part yet, for want of checkpoints. One that is under way can go on.

@@ -59,6 +59,8 @@ type Grant struct {
 	State    int64    `json:"state"`
 	Pin      int64    `json:"pin"` // the least that the host knows for the slots
 	Branches branches `json:"branches"`
+
+	generation int // of the machine that the keeper has asked
 }
 
 // Checkpoint is a file that a keeper may fetch.
