@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"runtime"
@@ -171,9 +170,8 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	c := s.config.Cluster
 	id := s.config.Host
 	d := s.config.Design
-	_, err := os.Stat(s.machine.Ticket(id))
-	s.config.Found = err == nil
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var err error
+	if s.config.Found, err = s.machine.MayFound(id); err != nil {
 		return err
 	}
 	s.config.Needs.Data = s.config.Needs.Data && !s.config.Found
@@ -233,10 +231,8 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 		return err
 	}
 	// The boot is on disk, and no node has taken a step. A host that ends before this can still be founded.
-	if s.config.Found {
-		if err := os.Remove(s.machine.Ticket(id)); err != nil {
-			return err
-		}
+	if err := s.machine.EndFounding(id); err != nil {
+		return err
 	}
 	err = s.startSource()
 	s.followMemory()

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/machine"
@@ -148,4 +151,37 @@ func TestAForgetfulHostStaysDownWhileAPeerRemembersIt(t *testing.T) {
 		must(f.Down(t.Context()))
 	}
 	runAll()
+}
+
+// A power cut takes all that is in memory.
+func TestAPowerCutBeforeTheFirstBootDoesNotCostTheFounding(t *testing.T) {
+	t.Parallel()
+	o := Options{Dir: t.TempDir(), Build: build.Options{Project: purseDesign(t, ""), Unchecked: true}, Plan: deploy.Plan{Port: porttest.Reserve(t)}}
+	p := purse{must(Prepare(t.Context(), o)), t, 0}
+	t.Cleanup(func() { _ = p.Remove(context.Background()) })
+	noError(t, os.RemoveAll(p.WitnessDir()))
+	_, err := Up(t.Context(), o)
+	noError(t, err)
+	awaitMessage(t, p.Folder, 0, "state=founded")
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+
+	must(p.Down(t.Context()))
+	noError(t, errors.Join(os.RemoveAll(p.WitnessDir()), os.RemoveAll(p.DataDir(0))))
+	if _, err := Up(t.Context(), o); err == nil || !strings.Contains(err.Error(), "--revive") {
+		t.Errorf("after the loss of its disk, up said: %v", err)
+	}
+}
+
+func TestAMachineWhoseFoundingAPowerCutHasEndedCanBeFoundedAgain(t *testing.T) {
+	t.Parallel()
+	f := planned(t, func(*deploy.Host) {})[0]
+	noError(t, f.Found("m0"))
+	noError(t, os.MkdirAll(f.DataDir(0), 0o700))
+	noError(t, os.WriteFile(filepath.Join(f.DataDir(0), "shadow-0"), nil, 0o600))
+	noError(t, os.RemoveAll(f.WitnessDir()))
+	noError(t, f.Found("m0"))
+	supervise(f, "m0")
+	if said := awaitMessage(t, f, 0, "msg=started"); !strings.Contains(said, "state=founded") || f.Found("m0") == nil {
+		t.Error("it was not founded just once:", said)
+	}
 }

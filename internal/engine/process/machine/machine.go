@@ -91,9 +91,6 @@ func (m Machine) PrepareWitnesses() error {
 	return nil
 }
 
-// Ticket is the file that lets a host found its nodes, once. It is in memory, so no backup can bring it back.
-func (m Machine) Ticket(host int) string { return m.Witness(host) + ".found" }
-
 // Consent is the file that lets a host start once although it has lost data that its design counts on.
 func (m Machine) Consent(host int) string { return m.Witness(host) + ".revive" }
 
@@ -103,21 +100,6 @@ func (m Machine) AcceptLoss(host int) error {
 		return err
 	}
 	return os.WriteFile(m.Consent(host), nil, 0o600)
-}
-
-// Found gives tickets to the hosts of a machine that has never run.
-func (m Machine) Found(machine string) error {
-	hosts := m.HostsOf(machine)
-	for _, host := range hosts {
-		if m.HasRun(host) || m.Revision > 1 {
-			return errors.New("the cluster has run before, and is founded only once; start without --found")
-		}
-	}
-	err := m.PrepareWitnesses()
-	for i := 0; i < len(hosts) && err == nil; i++ {
-		err = os.WriteFile(m.Ticket(hosts[i]), nil, 0o600)
-	}
-	return err
 }
 
 // Process is a host or a checker that this process started.
