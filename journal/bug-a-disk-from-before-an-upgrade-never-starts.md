@@ -4,7 +4,7 @@ Found by an independent tester (a model) of the core under faults.
 
 **How it showed.** A host came back on a snapshot that was taken while it ran, before an upgrade that had since finished. It stopped at each start, with the advice to put the earlier design back on every machine.
 
-**Cause.** Only the version that wrote a log's last steps can replay them. A host asked that version to do so only while an upgrade was under way, although the folder keeps its binary until the next.
+**Cause.** Only the version that wrote a log's last steps can replay them. A host asked that version to do so only while an upgrade was under way, although the folder still had its binary.
 
 **Fix.** A host asks whenever the folder has that binary. If the data still cannot be taken over, the refusal says to move an old copy away.
 

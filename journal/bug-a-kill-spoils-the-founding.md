@@ -11,6 +11,6 @@
 **Tests.** `TestAKillDoesNotSpoilTheFounding` in `engine/host`, and `TestAnEndBeforeTheFirstBootDoesNotCostTheFounding` in `ops/cluster`.
 Real hosts were killed within 10 ms of their first file: 2 of 8 came back blank before the fix, and none after it.
 
-**Not changed.** A ticket is in memory, so a power cut at that moment still gives `blank`.
+A power cut at that moment was [another bug](bug-a-power-cut-spoils-the-founding.md).
 
 **Cost.** None.

@@ -17,4 +17,4 @@ A read that a copy has passed and does not explain waits, if a later part may. I
 A first version took any other log for a successor, also the past of an old disk that had come back. `TestALogThatComesBackIsNoFailure` caught that.
 
 **Cost.** A running checker reports a message of an unknown boot, or a wrong answer of a fence, 15 s later, and not before the sender's stream is live. A replay starts again once for each overlap.
-That wait is a timer: a keeper that hears from the old machine and its peers for 15 s, and not of the replacement, still gives `fail`.
+At first that wait [alone decided](bug-a-keeper-that-misses-a-replacement-fails-verify.md).

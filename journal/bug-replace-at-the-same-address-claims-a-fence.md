@@ -11,6 +11,6 @@
 **Not chosen.** A new generation at the same address: a repeated run would then fence the new machine, and the old one, if it came back, would be sent the next secret.
 Refusing every run that has nothing left to do: whoever lost the first run's output must be able to repeat it.
 
-**What is left.** A host forgets whom it has met when it restarts. If all have restarted since a replacement machine died, its address looks like a repeated run, and only the last line says that it is not fenced.
+At first a host [forgot whom it had met](bug-a-dead-replacements-address-is-said-to-be-fenced.md) when it restarted.
 
 **Test.** `TestAMachineIsNotReplacedAtItsOwnAddress`.
