@@ -1,11 +1,16 @@
 # A loop that ends without a counter is taken to send for ever
 
-**Found by** a reading of the code. **Still open.** It is what is left of [an earlier bug](bug-check-fails-a-loop-of-three-sends.md).
+**Found by** a reading of the code. **Partly open.** It is what is left of [an earlier bug](bug-check-fails-a-loop-of-three-sends.md).
 
-**How it shows.** A loop sends one message to a set three times, and ends by `n := 2 * n`. `check` finds a fourth copy, with a step `Repeat_NAME`. If the reader counts copies without a bound, the check does not end. No wrong design passes by this.
+**How it shows.** A loop sends one message to a set three times, and ends by `n := 2 * n`. `check` found a fourth copy, with a step `Repeat_NAME`. If the reader counts copies without a bound, the check did not end. No wrong design passes by this.
 
-**Cause.** The model folds equal messages unless the text of the design shows that their loop ends. Nor does it see that in a flag, in a counter that moves under an `if` at another label, or under a `VIEW`.
+**Cause.** The model folded equal messages unless a counter in the design's text showed that their loop ends.
 
-**Why it is open.** Whether a loop ends follows only from the model's states. The checker would have to explore with every copy kept, and fold a lane once it finds a cycle that fills it. That was not tried.
+**Fix.** Each sender is now also run alone, with the values of the variables that only it writes, and with all else unknown. A jump that is on no cycle of that graph keeps its copies, and so does a step that changes a variable which no cycle changes.
+That covers doubling, flags, a counter under an `if`, and a `VIEW`. The graph has values that the model never has, as behind a `CONSTRAINT`, so large values and costly operators count as unknown.
 
-**Test.** `TestALoopThatDoublesIsHeardThreeTimes` in `model/plain` is expected to fail.
+**Still open** for a loop without a counter that ends by a value from a message or another process, by a quantifier, or after about 500 states of its own. Only the whole model shows that such a loop ends. Exploring it first with every copy kept would double the cost of each check, and was not tried.
+
+**Tests.** `TestALoopOfThreeSendsIsHeardThreeTimes`, `TestEachInstanceEndsItsOwnLoop` and `TestValuesThatTheModelNeverHasCostNothing` in `model/plain`. `TestALoopThatAMessageBoundsIsHeardThreeTimes` is expected to fail.
+
+**Cost.** The five bundled plain designs have the states that they had. Three senders with seven unbounded variables each took 0.3 s longer to load.

@@ -87,6 +87,13 @@ func TestALoopOfThreeSendsIsHeardThreeTimes(t *testing.T) {
 		`z: left := {}; a: while (left # 1..3) { RING; b: with (x \in (1..3) \ left) { left := left \cup {x} } };`,
 		`a: while (list # <<>>) { RING; b: list := Tail(list) };`,
 		`a: either { await n < 3; n := 1 + n; RING; goto a } or goto a or skip;`,
+		`z: n := 1; a: while (n < 8) { RING; n := 2 * n };`,
+		`a: while (k = 0) { RING; if (n = 2) { k := 1 } else { n := (n + 1) % 3 } };`,
+		`a: while (n < 3) { RING; b: if (n < 9) { n := n + 1 } };`,
+		`a: while (at.x # 1) { RING; b: at.x := (@ + 3) % 4 };`,
+		`a: while (list # <<>>) { RING; list := SubSeq(list, 1, Len(list) - 1) };`,
+		`a: either { if (n # 1) { RING; n := (n + 3) % 4 }; b: goto a } or skip;`,
+		`z: with (x \in 1..2) { k := x }; a: while (n # 1 /\ k > 0) { RING; n := (n + 3) % 4 };`,
 	} {
 		caller = strings.ReplaceAll(caller, "RING", ring)
 		for invariant, want := range map[string]string{"heard <= 3": "ok: ", "heard <= 2": "Inv is violated"} {
@@ -104,6 +111,9 @@ func TestALoopThatOnlySeemsToEndIsFolded(t *testing.T) {
 		`b: n := n + 1; c: if (n = 2) { n := 0 };`,
 		`b: n := n + 1; c: n := n - 1;`,
 		`b: n := n + 0;`,
+		`b: n := 2 * n;`,
+		`b: with (x \in 0..1) { n := x };`,
+		`b: n := (n + 1) % 3;`,
 		`b: with (x \in {1}) { left := left \ {x} };`,
 		`b: either { await n < 1; n := n + 1 } or skip;`,
 	} {
@@ -139,10 +149,61 @@ CHECK_DEADLOCK FALSE
 	}
 }
 
-func TestALoopThatDoublesIsHeardThreeTimes(t *testing.T) {
+// servedBy checks a design in which a client sends pings to a server, who counts them.
+func servedBy(t *testing.T, variables, clients, config string) string {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "ping.tla"), []byte(`---- MODULE ping ----
+EXTENDS Naturals, Sequences
+(* --algorithm ping {
+    variables pings = {}, `+variables+`;
+    `+clients+`
+    process (server = 9) variable heard = 0; { serve: while (heard < 9) { with (m \in pings) { pings := pings \ {m}; heard := heard + 1 } } }
+} *)
+Inv == heard <= 6
+Seen == <<pc, pings, n, heard>>
+====
+---- CONFIG ping ----
+INVARIANT Inv
+CHECK_DEADLOCK FALSE
+`+config+`
+====`), 0o600))
+	settings := "[mailbox.pings]\nkind = 'set'\n"
+	if strings.Contains(variables, "orders") {
+		settings += "[mailbox.orders]\nkind = 'sequence'\n"
+	}
+	return checked(t, open(t, dir, settings)).String()
+}
+
+func TestEachInstanceEndsItsOwnLoop(t *testing.T) {
+	const clients = `process (client \in 1..2) { ask: while (n[self] < 8) { pings := pings \cup {"ping"}; n[self] := 2 * n[self] } }`
+	for _, config := range []string{"", "VIEW Seen"} {
+		if report := servedBy(t, `n = [c \in 1..2 |-> 1]`, clients, config); !strings.Contains(report, "ok: ") {
+			t.Errorf("with %q: %.200s", config, report)
+		}
+	}
+	// The second client doubles 0 for ever.
+	if report := servedBy(t, `n = [c \in 1..2 |-> 2 - c]`, clients, ""); !strings.Contains(report, "Inv is violated") {
+		t.Errorf("%.200s", report)
+	}
+}
+
+func TestALoopThatAMessageBoundsIsHeardThreeTimes(t *testing.T) {
 	var wrong error
-	if report := ringing(t, `z: n := 1; a: while (n < 8) { `+ring+`; n := 2 * n };`, "TRUE", "heard <= 3"); !strings.Contains(report, "ok: ") {
-		wrong = errors.New("check finds a fourth ring")
+	if report := servedBy(t, "orders = <<>>, n = 0", `process (boss = 1) { order: orders := Append(orders, 1) }
+    process (client = 2) {
+    hear: await orders # <<>>; n := Head(orders); orders := Tail(orders);
+    ask:  while (n < 8) { pings := pings \cup {"ping"}; n := 2 * n } }`, ""); strings.Contains(report, "Inv is violated") {
+		wrong = errors.New("check finds a seventh ping")
 	}
 	known.Issue(t, "a-bounded-loop-is-taken-to-send-for-ever", wrong)
+}
+
+// Only the constraint bounds these variables, and a process that runs alone does not see it.
+func TestValuesThatTheModelNeverHasCostNothing(t *testing.T) {
+	report := servedBy(t, "n = 1, list = <<1>>, nest = <<>>, text = \"a\", all = {}; define { Small == n < 3 } \\* ", `
+    process (client = 1) { ask: while (TRUE) {
+        pings := pings \cup {"ping"}; n := n + 1; list := list \o list; nest := <<nest, nest>>; text := text \o text; all := SUBSET (1..n) } }`, "CONSTRAINT Small")
+	if !strings.Contains(report, "ok: ") {
+		t.Errorf("%.200s", report)
+	}
 }

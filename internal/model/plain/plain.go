@@ -74,6 +74,7 @@ type design struct {
 	boxes     []*mailbox
 	asked     []*ir.Var // the globals of which keepsItsKeys is finding out
 	repeats   repeats
+	settling  map[*ir.Process][]*ir.Var // the variables that a process changes only so often
 	errs      diag.List
 
 	// What the model adds to its next-state action.

@@ -13,6 +13,7 @@ import (
 // It begins with all jumps from label to label, and strikes out those that no run takes for ever: a jump that is on no
 // cycle of the rest, and one that is sure to move a counter. A *counter* is a variable that the remaining jumps only
 // increase, or only decrease. So a mailbox becomes one once its senders are struck out, and its readers follow.
+// It also strikes out a jump that is on no cycle of values when its process runs alone; see alone.go.
 
 // jump is all the ways through a step that end at one label.
 type jump struct {
@@ -65,20 +66,54 @@ type repeats map[jump]*movement
 // findRepeats needs the steps as the design has them.
 func (d *design) findRepeats() repeats {
 	r := repeats{}
+	d.settling = map[*ir.Process][]*ir.Var{}
 	for _, p := range d.Design.Processes {
 		for _, step := range p.Steps {
 			t := tracer{d, r, step, map[*ir.Bound]*ir.Expr{}}
 			t.exit(anywhere, t.trace(step.Body, &movement{map[*ir.Var]direction{}, map[*ir.Var]bool{}}))
 		}
 	}
+	graphs := d.runSendersAlone()
 	for count := -1; count != len(r); {
 		count = len(r)
+		for p, instances := range graphs {
+			d.strikeAlone(r, p, instances)
+		}
 		counters := d.countersOf(r)
 		maps.DeleteFunc(r, func(j jump, m *movement) bool {
 			return slices.ContainsFunc(counters, func(v *ir.Var) bool { return m.sure[v] }) || !r.isOnCycle(j)
 		})
 	}
 	return r
+}
+
+// runSendersAlone gives the graphs of the instances of each process that uses a set whose copies may be folded.
+func (d *design) runSendersAlone() map[*ir.Process][]*solo {
+	graphs := map[*ir.Process][]*solo{}
+	for _, in := range d.instances {
+		folds := func(b *mailbox) bool {
+			return b.kind == set && !b.grows() && slices.ContainsFunc(b.additions, func(a claim) bool { return a.process == in.process })
+		}
+		if slices.ContainsFunc(d.boxes, folds) && !slices.Contains(graphs[in.process], nil) {
+			graphs[in.process] = append(graphs[in.process], d.runAlone(in))
+		}
+	}
+	maps.DeleteFunc(graphs, func(_ *ir.Process, instances []*solo) bool { return slices.Contains(instances, nil) })
+	return graphs
+}
+
+// strikeAlone strikes out the jumps of p that are on no cycle of any instance, and notes the variables that no cycle changes.
+func (d *design) strikeAlone(r repeats, p *ir.Process, instances []*solo) {
+	endless := map[jump]bool{}
+	settling := slices.Clone(d.Design.Vars)
+	for _, g := range instances {
+		for _, s := range g.onCycles(r) {
+			endless[s.jump] = true
+			settling = slices.DeleteFunc(settling, func(v *ir.Var) bool { return !g.keeps(s, v) })
+		}
+	}
+	maps.DeleteFunc(r, func(j jump, _ *movement) bool { return j.step.Process == p && !endless[j] })
+	d.settling[p] = settling
 }
 
 // countersOf lists the variables that move only so often in a finite model. Under a VIEW, any may be without bound.
@@ -111,9 +146,9 @@ func (r repeats) isOnCycle(first jump) bool {
 // in this way only so often. The script s is at the start of that step.
 func (d *design) bindCounted(s *script, step *ir.Step) func(label string) string {
 	now := operation(ir.OpTuple)
-	for _, v := range d.countersOf(d.repeats) {
+	for _, v := range slices.Concat(d.countersOf(d.repeats), d.settling[step.Process]) {
 		// A step sees only a part of a mailbox.
-		if _, isMailbox := d.Mailboxes[v.Name]; !isMailbox && assigns(step, v) {
+		if _, isMailbox := d.Mailboxes[v.Name]; !isMailbox && v != d.Design.PC && assigns(step, v) {
 			now.Args = append(now.Args, whole(v))
 		}
 	}
