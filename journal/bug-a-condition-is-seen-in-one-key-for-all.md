@@ -20,4 +20,4 @@ It is followed through names, calls and variables.
 **Cost.** A harmless edit above a computation that has one value in the model needs a wider model or a waiver. Ids are as before.
 From 262fd4c's store, the 185 edits have 1.34 million things to be seen in place of 0.69 million, before waivers. Listing them took 21 s in place of 9 s, on a busy machine.
 
-**What is left.** [An item that varies alike in both versions](bug-a-condition-is-seen-in-one-item-for-all.md).
+**Later.** [An item that varies alike in both versions](bug-a-condition-is-seen-in-one-item-for-all.md) needed another rule.

@@ -268,8 +268,8 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	cs.scales = scalesBetween(unfolded)
 	m := cs.merge(deployed)
 	cs.doubts = []doubt{{m.newHazards, hazardReason}, {m.changedInMoving(), movingReason}}
-	cs.verdicts = &verdicts{ids: map[edit]string{}}
-	cs.verdicts.unseen, cs.verdicts.leads = m.claims(deployed[1].sent)
+	cs.verdicts = m.claims(deployed[1].sent)
+	cs.verdicts.ids = map[edit]string{}
 	for _, e := range m.edits {
 		cs.verdicts.ids[e] = m.idOf(e, deployed)
 	}

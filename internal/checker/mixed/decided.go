@@ -115,9 +115,14 @@ func (w stationer) sitesOf(body []ir.Stmt, outer route) map[uint64][]route {
 	return sites
 }
 
-// noteRun adds a statement's route to the trail, which is FALSE or a pair of a route and a trail.
+// noteRun adds a statement's route to the trail.
 func (w *witness) noteRun(at route) ir.Stmt {
-	longer := operation(ir.OpTuple, &ir.Expr{Op: ir.OpInt, Int: at.short()}, &ir.Expr{Op: ir.OpVar, Var: w.trail})
+	return w.extendTrail(&ir.Expr{Op: ir.OpInt, Int: at.short()})
+}
+
+// extendTrail adds an entry to the trail, which is FALSE or a tuple of a number, a trail and any details.
+func (w *witness) extendTrail(number *ir.Expr, details ...*ir.Expr) ir.Stmt {
+	longer := operation(ir.OpTuple, append([]*ir.Expr{number, {Op: ir.OpVar, Var: w.trail}}, details...)...)
 	return &ir.Assign{Var: w.trail, Value: longer, Edit: ir.EditSet, Args: []*ir.Expr{longer}}
 }
 

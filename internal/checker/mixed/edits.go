@@ -70,6 +70,8 @@ func (t target) String() string {
 	switch {
 	case t.station.demand.isOfGauge():
 		return "the value at " + place + ", which never varies in the model"
+	case t.station.demand == differsThere:
+		return fmt.Sprintf("the part %s of what the statement at %s puts in %s, which is the same for both in the model", cmp.Or(t.field, "[all]"), place, name)
 	case t.station.demand == isDecided && t.variable == "":
 		return "the statement at " + place
 	case t.station.demand == isDecided:
@@ -94,8 +96,13 @@ type claim struct {
 type verdicts struct {
 	mu     sync.Mutex
 	unseen map[edit][]target
-	ids    map[edit]string // by which waivers name the edits
-	leads  map[route]bool  // to any station
+	// settled has the leaves that have been seen to differ. Those become claims only when a search meets them.
+	settled map[claim]bool
+
+	ids     map[edit]string // by which waivers name the edits
+	numbers map[edit]int
+	leads   map[route]bool // to any station
+	sources map[writer]provenance
 }
 
 func (v *verdicts) lacks(e edit) []target {
@@ -107,7 +114,22 @@ func (v *verdicts) lacks(e edit) []target {
 func (v *verdicts) copied() *verdicts {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return &verdicts{unseen: maps.Clone(v.unseen)}
+	return &verdicts{unseen: maps.Clone(v.unseen), settled: maps.Clone(v.settled)}
+}
+
+func (v *verdicts) isSettled(leaf claim) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.settled[leaf]
+}
+
+// owe makes a claim of a leaf, unless it has been seen to differ.
+func (v *verdicts) owe(leaf claim) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.settled[leaf] && !slices.Contains(v.unseen[leaf.edit], leaf.target) {
+		v.unseen[leaf.edit] = append(slices.Clip(v.unseen[leaf.edit]), leaf.target)
+	}
 }
 
 func (v *verdicts) isDone() bool {
@@ -125,6 +147,9 @@ func (v *verdicts) note(seen ...claim) {
 			byEdit[c.edit] = map[target]bool{}
 		}
 		byEdit[c.edit][c.target] = true
+		if c.target.station.demand == differsThere {
+			v.settled[c] = true
+		}
 	}
 	for e, isSeen := range byEdit {
 		v.unseen[e] = slices.DeleteFunc(slices.Clone(v.unseen[e]), func(t target) bool { return isSeen[t] })

@@ -14,11 +14,14 @@ import (
 // This file says which edits can change each part of an expression's value.
 
 // marks is some edits, by their numbers, for each way in which they have come to a value.
-type marks [4]*big.Int
+type marks [5]*big.Int
 
 const (
 	asValue = iota
 	asCause // by the condition of a statement
+	// asChoice has those of either kind that can put another value in this one's place, so that any leaf of it may differ.
+	// A stored variable has none: its leaves are accounted for when they are written.
+	asChoice
 	// asComputed has no edits, but the numbers of this step's computations. What decides whether
 	// one of those is used must be seen in its part, since a small model may compute what was there before.
 	asComputed
@@ -61,7 +64,9 @@ func union(sets ...*big.Int) *big.Int {
 
 func only(number int) *big.Int { return new(big.Int).SetBit(new(big.Int), number, 1) }
 
-func editsIn(number int) influence { return influence{"": {asValue: only(number)}} }
+func editsIn(number int) influence {
+	return influence{"": {asValue: only(number), asChoice: only(number)}}
+}
 
 // add is f and g, with the parts of g renamed. A part without a new name is left out.
 func (f influence) add(g influence, rename func(part string) (string, bool)) influence {
@@ -96,12 +101,27 @@ func (f influence) and(g influence) influence {
 func (f influence) itself() influence { return f }
 
 func (f influence) whole() influence {
-	return f.renamed(func(string) (string, bool) { return "", true })
+	return f.renamed(func(string) (string, bool) { return "", true }).choosing(marks.edits)
 }
+
+// choosing is f with other edits as choices.
+func (f influence) choosing(choices func(marks) *big.Int) influence {
+	if len(f) == 0 {
+		return f
+	}
+	changed := influence{}
+	for part, m := range f {
+		m[asChoice] = choices(m)
+		changed[part] = m
+	}
+	return changed
+}
+
+func noChoices(marks) *big.Int { return nil }
 
 // outline is the influence on the keys of a value, and so on its length.
 func (f influence) outline() influence {
-	return f.renamed(func(part string) (string, bool) { return "", part == "" || part == fieldNames+"." })
+	return f.renamed(func(part string) (string, bool) { return "", part == "" || part == fieldNames+"." }).whole()
 }
 
 func (f influence) under(key string) influence {
@@ -131,7 +151,7 @@ func (f influence) within() influence {
 
 // decidedBy adds a condition's edits to each part that f computes, and that another value does not compute alike.
 func (f influence) decidedBy(condition marks, other influence) influence {
-	condition[asComputed], condition[asMade] = nil, nil
+	condition[asComputed], condition[asMade], condition[asChoice] = nil, nil, nil
 	if condition.edits() == noEdits {
 		return f
 	}
@@ -353,11 +373,49 @@ func (t *tracer) chosen(e *ir.Expr, given []influence) influence {
 			arms = append(arms, operand)
 		}
 	}
-	f := conditions.and(t.computed(e))
+	f := conditions.choosing(noChoices).and(t.computed(e)).and(choiceAmong(e, conditions.cause()))
 	for i, arm := range arms {
 		f = f.and(arm.decidedBy(conditions[""], arms[(i+1)%len(arms)]))
 	}
 	return t.scaled(f, conditions.cause())
+}
+
+// choiceAmong says in which parts some edits pick among the arms of a conditional. If those are all records
+// or tuples of one shape, it leaves out the parts that are spelt the same.
+func choiceAmong(e *ir.Expr, edits *big.Int) influence {
+	if edits.Sign() == 0 {
+		return nil
+	}
+	var arms []*ir.Expr
+	for i, arg := range e.Args {
+		if i%2 == 1 || i == len(e.Args)-1 {
+			arms = append(arms, arg)
+		}
+	}
+	first, all := arms[0], influence{"": {asChoice: edits}}
+	if first.Op != ir.OpRecord && first.Op != ir.OpTuple || slices.ContainsFunc(arms, func(arm *ir.Expr) bool {
+		return arm.Op != first.Op || len(arm.Args) != len(first.Args) || !slices.Equal(arm.Names, first.Names)
+	}) {
+		return all
+	}
+	var f influence
+	for i, part := range first.Args {
+		key := fmt.Sprint(atPosition, i+1)
+		if first.Op == ir.OpRecord {
+			key = first.Names[i]
+		}
+		if slices.ContainsFunc(arms, func(arm *ir.Expr) bool { return !isSameCopy(arm.Args[i], part) }) {
+			f = f.and(all.under(key))
+		}
+	}
+	return f
+}
+
+// isSameCopy reports whether two expressions are one literal, name or variable, or the same item of one.
+func isSameCopy(a, b *ir.Expr) bool {
+	copying := []ir.Op{ir.OpBool, ir.OpInt, ir.OpString, ir.OpVar, ir.OpOwn, ir.OpBound, ir.OpApply}
+	return slices.Contains(copying, a.Op) && a.Op == b.Op && a.Int == b.Int && a.Str == b.Str && a.Var == b.Var && a.Bound == b.Bound &&
+		slices.EqualFunc(a.Args, b.Args, isSameCopy)
 }
 
 // call gives the influence on a call. All that a recursive operator or a passed one mentions can change all of its value.

@@ -94,13 +94,11 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	if opts.Stop && !storesData(old.Schema) {
 		return &s.Report, nil // the new version starts as its own checks do
 	}
-	var routeErr error
-	s.route, routeErr = schema.RouteBetween(old.Schema, next.Schema)
-	before, oldErr := s.deployed(0)
-	now, newErr := s.deployed(1)
-	if err := errors.Join(routeErr, oldErr, newErr); err != nil {
+	deployed, err := s.deployedBoth()
+	if err != nil {
 		return s.conclude([]string{"the two versions cannot be put in one model: " + err.Error()}), nil
 	}
+	before, now := deployed[0], deployed[1]
 	if reasons := changedMailboxes(old.Project.Plain(), next.Project.Plain()); reasons != nil {
 		return s.conclude(reasons), nil
 	}
@@ -108,7 +106,7 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	if opts.Stop && !migrates && meaning(before.Design) == meaning(now.Design) {
 		return &s.Report, nil // a restart
 	}
-	s.changes = changesBetween(s.versions, pair[*nodeCode]{before, now})
+	s.changes = changesBetween(s.versions, deployed)
 	s.changes.waive(next.Project)
 	s.changes.waive(old.Project) // for the way back
 	if opts.Reverses {
@@ -135,6 +133,15 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 		return nil, err
 	}
 	return s.conclude(append(s.changes.unjudged(), changedReads(old.Project.Settings, next.Project.Settings)...)), nil
+}
+
+// deployedBoth finds the route that the data takes, and gives both versions' code.
+func (s *survey) deployedBoth() (pair[*nodeCode], error) {
+	var routeErr error
+	s.route, routeErr = schema.RouteBetween(s.versions[0].Schema, s.versions[1].Schema)
+	before, oldErr := s.deployed(0)
+	now, newErr := s.deployed(1)
+	return pair[*nodeCode]{before, now}, errors.Join(routeErr, oldErr, newErr)
 }
 
 // checkAll searches the mixed model of each of the new version's checks, up to the first that fails.
@@ -193,6 +200,11 @@ func (s *survey) askConverse(ctx context.Context, opts Options, deployed pair[*n
 	for _, c := range asked {
 		if !slices.Contains(sought.lacks(c.edit), c.target) {
 			own.note(claim{c.reversed(), c.target})
+		}
+	}
+	for e, targets := range sought.unseen {
+		for _, t := range targets {
+			own.owe(claim{e.reversed(), t}) // the leaves that only these searches have met
 		}
 	}
 	return nil

@@ -38,6 +38,9 @@ type tracer struct {
 	route        route                                 // to the expression that is being followed
 	outer        map[route]route                       // for each that has been taken
 
+	sourcing *prover // gives the forms of the sources, in the last pass
+	sources  map[writer]provenance
+
 	at       *ir.Step
 	arrivals map[*ir.Step]*big.Int // the edits that decide whether a process comes to a step
 	repeats  map[branch]*big.Int   // those that decide whether it runs a branch again
@@ -58,8 +61,8 @@ type cause struct {
 	isWaitedFor bool
 }
 
-// claims gives each edit of the deployed versions with its targets, and the routes that lead to stations.
-func (m *merger) claims(sent []*ir.Var) (map[edit][]target, map[route]bool) {
+// claims gives each edit of the deployed versions with its targets.
+func (m *merger) claims(sent []*ir.Var) *verdicts {
 	t := &tracer{merger: m, names: map[*ir.Bound]influence{}, kept: map[*ir.Var]influence{}, sent: sent, reached: map[target]*big.Int{}}
 	t.arrivals, t.computations, t.outer = map[*ir.Step]*big.Int{}, map[*ir.Expr]int{}, map[route]route{}
 	t.passed, t.isOpen, t.repeats = map[*ir.Bound]func([]influence){}, map[*ir.Def]bool{}, map[branch]*big.Int{}
@@ -70,11 +73,7 @@ func (m *merger) claims(sent []*ir.Var) (map[edit][]target, map[route]bool) {
 		}
 	}
 	for size, before := 0, -1; size > before && m.edits != nil; {
-		for _, p := range m.design.Processes {
-			for _, step := range p.Steps {
-				t.step(step)
-			}
-		}
+		t.pass()
 		before, size = size, 0
 		for _, f := range t.kept {
 			size += f.size()
@@ -83,9 +82,14 @@ func (m *merger) claims(sent []*ir.Var) (map[edit][]target, map[route]bool) {
 			size += influence{"": {edits}}.size()
 		}
 	}
-	claims := map[edit][]target{}
+	t.sourcing, t.sources = new(*m.prover), map[writer]provenance{}
+	t.sourcing.side, t.sourcing.bound, t.sourcing.calls = 1, map[*ir.Bound]*form{}, map[callKey]*form{}
+	if slices.ContainsFunc(m.edits, func(e edit) bool { return !e.isForStrings() }) {
+		t.pass()
+	}
+	claims, numbers := map[edit][]target{}, map[edit]int{}
 	for number, e := range m.edits {
-		claims[e] = []target{{}}
+		claims[e], numbers[e] = []target{{}}, number
 		if e.isForStrings() {
 			continue
 		}
@@ -100,7 +104,15 @@ func (m *merger) claims(sent []*ir.Var) (map[edit][]target, map[route]bool) {
 			}
 		}
 	}
-	return claims, t.leads(claims)
+	return &verdicts{unseen: claims, settled: map[claim]bool{}, numbers: numbers, leads: t.leads(claims), sources: t.sources}
+}
+
+func (t *tracer) pass() {
+	for _, p := range t.design.Processes {
+		for _, step := range p.Steps {
+			t.step(step)
+		}
+	}
 }
 
 func (t *tracer) step(step *ir.Step) {
@@ -168,6 +180,9 @@ func (t *tracer) block(body []ir.Stmt) {
 	outer := t.route
 	for _, s := range body {
 		given := t.onStatement(s, outer)
+		if t.sourcing != nil {
+			t.noteSource(s)
+		}
 		switch s := s.(type) {
 		case *ir.Let:
 			t.names[s.Name] = given[0]
@@ -335,7 +350,7 @@ func (t *tracer) conditions(withWaits bool) marks {
 			all = union(all, c.edits)
 		}
 	}
-	return marks{asCause: all}
+	return marks{asCause: all, asChoice: all}
 }
 
 // caused is a value that a statement gives, under the conditions above it.
@@ -357,10 +372,14 @@ func (t *tracer) write(s *ir.Write, message, index influence) {
 }
 
 func (t *tracer) valueOf(v *ir.Var) influence {
-	if f, isAssigned := t.held[v]; isAssigned {
-		return f.and(ofState)
+	f, isAssigned := t.held[v]
+	if !isAssigned {
+		f = t.kept[v]
 	}
-	return t.kept[v].and(ofState)
+	if v.Durable || v.Lazy {
+		f = f.choosing(noChoices)
+	}
+	return f.and(ofState)
 }
 
 func (t *tracer) assign(s *ir.Assign, given []influence) {

@@ -31,6 +31,7 @@ const (
 	varies                       // it is a gauge, and has two values
 	variesForEach                // it has them for each key or round
 	isDecided                    // it is a statement, and the edit decides whether that is run
+	differsThere                 // it is a statement, and one leaf of what it writes differs
 )
 
 func (d demand) isOfGauge() bool { return d == varies || d == variesForEach }
@@ -177,6 +178,8 @@ type stationer struct {
 	*witness
 	isWanted map[watch]bool
 	lets     map[*ir.Def]*ir.Expr // by each of its definitions, the last copy of a LET
+
+	wantsLeaves bool
 }
 
 // watch is a station without its position.
@@ -187,10 +190,11 @@ type watch struct {
 
 // watchStations makes the merged program report its values at the stations in which an edit is still to be seen.
 func (w *witness) watchStations() {
-	s := stationer{w, map[watch]bool{}, map[*ir.Def]*ir.Expr{}}
+	s := stationer{witness: w, isWanted: map[watch]bool{}, lets: map[*ir.Def]*ir.Expr{}}
 	for _, e := range w.edits {
 		for _, t := range w.verdicts.lacks(e) {
 			s.isWanted[watch{t.station.key, t.station.demand}] = true
+			s.wantsLeaves = s.wantsLeaves || !e.isForStrings()
 		}
 	}
 	for _, p := range w.design.Processes {
@@ -210,7 +214,10 @@ func (w stationer) block(body []ir.Stmt, outer route) []ir.Stmt {
 				noted = append(noted, w.noteRun(site))
 			}
 		}
-		if !w.verdicts.leads[at] {
+		if w.wantsLeaves {
+			noted = append(noted, w.noteWriting(s, at)...)
+		}
+		if view, _ := ir.Access(s); !w.verdicts.leads[at] && (view == nil || view.Standard) {
 			return append(noted, s)
 		}
 		switch s := s.(type) {

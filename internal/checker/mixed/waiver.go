@@ -65,14 +65,41 @@ func (l *limits) name(edits map[edit]string, codes pair[*nodeCode]) {
 
 func shortID(digest uint64) string { return fmt.Sprintf("%08x", uint32(digest)) }
 
-// waive gives up the edits and the limits that a design names.
-func (cs *changes) waive(p *project.Project) {
-	var ids []string
+// Waivable gives a place for the id of each edit and limit that an upgrade has. It searches no model.
+func Waivable(old, next Version) (map[string]string, error) {
+	s := &survey{versions: pair[Version]{old, next}}
+	deployed, err := s.deployedBoth()
+	if err != nil {
+		return nil, err
+	}
+	cs, places := changesBetween(s.versions, deployed), map[string]string{}
+	for e, id := range cs.verdicts.ids {
+		places[id] = max(places[id], e.String())
+	}
+	for _, d := range cs.doubts {
+		for id, at := range d.places {
+			places[id] = at.String()
+		}
+	}
+	for _, n := range cs.limits.needs {
+		places[n.id] = max(places[n.id], "the limit at "+use{}.at(n.site.pos).String())
+	}
+	return places, nil
+}
+
+// Waived lists the ids of the edits and the limits that a design waives.
+func Waived(p *project.Project) (ids []string) {
 	for _, w := range p.Waivers {
 		if named, ok := strings.CutPrefix(w.Name, project.EditsWaiver); ok {
 			ids = append(ids, strings.Fields(named)...)
 		}
 	}
+	return ids
+}
+
+// waive gives up the edits and the limits that a design names.
+func (cs *changes) waive(p *project.Project) {
+	ids := Waived(p)
 	maps.DeleteFunc(cs.verdicts.unseen, func(e edit, _ []target) bool { return slices.Contains(ids, cs.verdicts.ids[e]) })
 	for _, d := range cs.doubts {
 		maps.DeleteFunc(d.places, func(id string, _ use) bool { return slices.Contains(ids, id) })

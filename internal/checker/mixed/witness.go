@@ -50,12 +50,18 @@ type witness struct {
 	hasVaried map[watch]bool // the gauges that have varied
 	isUnsaid  bool           // some of those are still to be reported
 	trail     *ir.Var        // lists the watched statements that a step has run
+
+	writers []*watchedWriter
+	lingers map[int]int // for how many more states each edit is tried in any case
 }
 
 const undoNone, undoAll = -1, -2
 
 // mostOthers bounds the values of one variable that are followed for one edit.
 const mostOthers = 1 << 12
+
+// lingering is for how many states an edit is still tried after a new leaf has been seen. Larger values may have others.
+const lingering = 1 << 12
 
 // mostTried bounds the trials that are remembered.
 const mostTried = 1 << 20
@@ -86,6 +92,7 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 		return w.undo == number || w.undo == undoAll
 	}
 	w.isResource = map[*ir.Var]bool{w.design.PC: true}
+	w.lingers = map[int]int{}
 	w.inVain, w.rounds = map[edit]int{}, map[round]bool{}
 	w.readings, w.hasVaried = map[reading]readings{}, map[watch]bool{}
 	w.trail = &ir.Var{Name: "statements run", Index: len(w.design.Vars)}
@@ -200,7 +207,7 @@ func (w *witness) see(variables value.Value) value.Value {
 	defer w.mu.Unlock()
 	var wanted []int
 	for number := range w.edits {
-		if len(w.wanted(number)) > 0 {
+		if w.lingers[number]--; w.lingers[number] > 0 || len(w.wanted(number)) > 0 {
 			wanted = append(wanted, number)
 		}
 	}
@@ -286,7 +293,12 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 // weigh compares a move with what it would be without an edit, and without all.
 func (w *witness) weigh(number int, m move, now, without, old *successors) {
 	if w.hasEnoughNodes || isLocal(now, without) {
+		w.weighLeaves(number, m.self, now, without)
+		w.weighLeaves(number, m.self, without, now)
 		for _, t := range w.wanted(number) {
+			if t.station.demand == differsThere {
+				continue
+			}
 			isElsewhere := t.station != station{} && old.passed[t.station.key] == nil // for another edit
 			if !t.station.demand.isOfGauge() && w.differIn(t, now, without) && (isElsewhere || w.differIn(t, now, old)) {
 				if c := (claim{w.edits[number], t}); t.station.demand != differsForEach || w.isEachSeen(c, now.passed, without.passed) {

@@ -1,0 +1,72 @@
+package mixed_test
+
+import (
+	"slices"
+	"testing"
+
+	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
+)
+
+// withRate is the bank with a step in which both versions differ by Rate. In it, n is a deposit,
+// and so is more, up to 3. The replicas must agree on what kept gives.
+func withRate(t *testing.T, variables, kept, step string, more ...string) (old, next mixed.Version) {
+	both := slices.Concat(withVariable(variables), more, []string{
+		"balance[1] = balance[2]", "LET Kept(b) == " + kept + " IN Kept(books[1]) = Kept(books[2])", "Deposits = 2", "Deposits = 1",
+		charge, "with (n = log[applied], more = n * n * n * n - 6 * n * n * n + 11 * n * n - 5 * n) { " + step + " };",
+	})
+	with := func(rate string) []string { return []string{"Fee(n) ==", "Rate == " + rate + "  Fee(n) =="} }
+	return bank(t, with("0"), both), bank(t, with("1"), both)
+}
+
+// One leaf differs in the model, where that breaks nothing. Another varies, and differs only with a deposit of 4 or more.
+func TestALeafThatVariesAlikeInBothVersionsIsNotPassed(t *testing.T) {
+	const (
+		pair    = "books = <<0, 0>>, \\* @durable"
+		spare   = "spare = <<0, 0>>, \\* @durable\n" + pair
+		set     = "books = {}, \\* @durable"
+		list    = "books = <<>>, \\* @durable"
+		anyItem = "{b[i].n : i \\in DOMAIN b}"
+	)
+	for name, test := range map[string]struct{ variables, kept, step string }{
+		"an appended item":    {pair, "b[2]", "books[2] := more; if (Rate > 0) { books := Append(<<1>>, n); };"},
+		"a copied item":       {spare, "b[2]", "spare := <<1, n>>; books[2] := more; if (Rate > 0) { books := spare; };"},
+		"a computed key":      {pair, "b[2]", "books[2] := more; if (Rate > 0) { books := [k \\in 1..2 |-> <<1, n>>[k]]; };"},
+		"a round of a loop":   {pair, "b[2]", "books[2] := more; if (Rate > 0) { for (k \\in 1..2) { books[k] := <<1, n>>[k]; }; };"},
+		"two branches":        {pair, "b[2]", "if (Rate > 0) { books := Append(<<1>>, n); } else { books := Append(<<0>>, more); };"},
+		"two arms":            {pair, "b[2]", "books := IF Rate > 0 THEN Append(<<1>>, n) ELSE Append(<<0>>, more);"},
+		"an index":            {pair, "b[2]", "books := <<Append(<<0>>, more), Append(<<1>>, n)>>[Rate + 1];"},
+		"a term of each item": {pair, "b[2]", "books := [k \\in 1..2 |-> 0 + IF Rate > 0 THEN <<1, n>>[k] ELSE <<0, more>>[k]];"},
+		"a name":              {pair, "b[2]", "with (b = IF Rate > 0 THEN Append(<<1>>, n) ELSE Append(<<0>>, more)) { books := b; };"},
+		"a volatile variable": {
+			"due = <<0, 0>>,\n" + pair, "b[2]", "due[2] := more; if (Rate > 0) { due := Append(<<1>>, n); }; books := due;",
+		},
+		"a member":          {set, "b \\ {0}", "books := {more}; if (Rate > 0) { books := {0, n}; };"},
+		"an added member":   {set, "b \\ {0}", "books := {more}; if (Rate > 0) { books := books \\cup {0, n}; };"},
+		"a member's field":  {set, "{r.n : r \\in b}", "books := {[v |-> 0, n |-> more]}; if (Rate > 0) { books := {[v |-> 1, n |-> n]}; };"},
+		"a field of a tail": {list, anyItem, "with (a = [v |-> 1, n |-> n], b = [v |-> 0, n |-> more]) { books := Append(books, <<b, a>>[Rate + 1]); };"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, next := withRate(t, test.variables, test.kept, test.step)
+			requireVerdict(t, old, next, explore.Incomplete, "because of bank.tla:")
+			old, next = withRate(t, test.variables, test.kept, test.step, "{0, 1, 2, 3}", "{0, 1, 2, 3, 1000}")
+			requireVerdict(t, old, next, explore.Invariant, "")
+		})
+	}
+}
+
+func TestALeafWithOneSourceInBothVersionsNeedNotDiffer(t *testing.T) {
+	const record = "books = [v |-> 0, n |-> 0], \\* @durable"
+	for name, step := range map[string]string{
+		"two branches":       "if (Rate > 0) { books := [v |-> 1, n |-> 7]; } else { books := [v |-> 2, n |-> 7]; };",
+		"two arms":           "books := IF Rate > 0 THEN [v |-> 1, n |-> n] ELSE [v |-> 2, n |-> n];",
+		"a field of its own": "books := [v |-> Rate, n |-> n];",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, next := withRate(t, record, "b.n", step)
+			requireVerdict(t, old, next, explore.OK, "")
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package mixed
+
+import (
+	"math/big"
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+)
+
+// This file says, from the deployed code alone, what each statement stores or sends, and where each leaf of that comes from.
+// leaves.go compares those leaves in the states of a search.
+
+// manner is how a statement puts a value into its variable.
+type manner int
+
+const (
+	replacing manner = iota // the value takes the place that the keys lead to
+	touching                // its members or keys are added to that place, or taken from it
+	appending               // it is a new last item there, or a message
+	extending               // each of its items is
+)
+
+// writing is the part of an assignment or a send that is not, by its form, what the variable had before.
+type writing struct {
+	variable *ir.Var
+	keys     []*ir.Expr
+	value    *ir.Expr
+	manner   manner
+}
+
+// inPlace has the operators that keep one operand, by its number, but for what the other says.
+var inPlace = map[ir.Op]struct {
+	kept   int
+	manner manner
+}{
+	ir.OpUnion: {0, touching}, ir.OpMinus: {0, touching}, ir.OpRemoveAll: {0, touching}, ir.OpMerge: {1, touching},
+	ir.OpAppend: {0, appending}, ir.OpLogAppend: {0, appending}, ir.OpConcat: {0, extending}, ir.OpLogConcat: {0, extending},
+}
+
+// cutting are the operators that only take away from their first operand, as far as scalars say.
+var cutting = []ir.Op{ir.OpRemove, ir.OpTail, ir.OpSubSeq, ir.OpLogDrop, ir.OpLogTruncate}
+
+// writingOf is nil unless s stores or sends some value.
+func (m *merger) writingOf(s ir.Stmt) *writing {
+	switch s := s.(type) {
+	case *ir.Write:
+		if s.View.Standard && m.shown[m.nameOf(s.View.Var)] {
+			return &writing{s.View.Var, slices.DeleteFunc([]*ir.Expr{s.Index}, func(e *ir.Expr) bool { return e == nil }), s.Value, appending}
+		}
+	case *ir.Assign:
+		w := &writing{s.Var, s.Path, s.Value, replacing}
+		e, text := s.Value, textOf(w.target())
+		keeps := func(i int) bool { return textOf(e.Args[i]) == text }
+		switch edit, isInPlace := inPlace[e.Op]; {
+		case !m.shown[m.nameOf(s.Var)] || slices.Contains(cutting, e.Op) && keeps(0):
+			return nil
+		case isInPlace && len(e.Args) == 2 && keeps(edit.kept):
+			w.value, w.manner = e.Args[1-edit.kept], edit.manner
+		case e.Op == ir.OpExcept && keeps(0):
+			w.keys, w.value = slices.Concat(s.Path, e.Args[2:]), selecting(e, e.Args[2:])
+		}
+		return w
+	}
+	return nil
+}
+
+// target is what the writing's place holds.
+func (w *writing) target() *ir.Expr {
+	if w.variable.PerSelf {
+		return selecting(&ir.Expr{Op: ir.OpOwn, Var: w.variable}, w.keys)
+	}
+	return selecting(&ir.Expr{Op: ir.OpVar, Var: w.variable}, w.keys)
+}
+
+func selecting(e *ir.Expr, keys []*ir.Expr) *ir.Expr {
+	for _, key := range keys {
+		e = &ir.Expr{Op: ir.OpApply, Args: []*ir.Expr{e, key}}
+	}
+	return e
+}
+
+// writer names a statement of the merged program, in the deployed design and in its models.
+type writer struct {
+	route route
+	isNew bool
+}
+
+// provenance is where a written value comes from.
+type provenance struct {
+	value   *form
+	edits   influence // on value
+	decides *big.Int  // the edits that decide whether or where it is written
+	bears   *big.Int  // those, and the ones that pick any leaf
+}
+
+// noteSource records the source of what s writes, or gives the name that s binds its form.
+func (t *tracer) noteSource(s ir.Stmt) {
+	p := t.sourcing
+	p.store = t.store
+	t.fresh++
+	switch s := s.(type) {
+	case *ir.Let:
+		p.bound[s.Name] = p.form(s.Value)
+	case *ir.Choose:
+		p.bound[s.Name] = unknown("chosen", t.fresh)
+	case *ir.For:
+		p.bound[s.Name] = unknown("round", t.fresh)
+	case *ir.Read:
+		p.bound[s.Into] = unknown("read", t.fresh)
+	case *ir.Write:
+		p.bound[s.Arg] = p.form(s.Value)
+	}
+	if w := t.writingOf(s); w != nil {
+		from := provenance{value: p.form(w.value), edits: t.byKeys(w.value)}
+		from.decides = t.conditions(true).edits()
+		for _, key := range w.keys {
+			from.decides = union(from.decides, t.of(key).cause())
+		}
+		from.bears = from.decides
+		for _, m := range from.edits {
+			from.bears = union(from.bears, m[asChoice])
+		}
+		t.sources[writer{t.route, t.isNewEffect(s)}] = from
+	}
+}
+
+// byKeys gives the influence on e. If that is a function on a short range, an item has none of the arms that its key rules out.
+func (t *tracer) byKeys(e *ir.Expr) (f influence) {
+	p := t.sourcing
+	switch {
+	case isSum(e):
+		return t.byKeys(e.Args[0]).and(t.byKeys(e.Args[1]))
+	case isConditional(e) && len(e.Args) == 3 && p.form(e.Args[0]).value.Kind() == value.KindBool:
+		return t.byKeys(e.Args[2-count(p.form(e.Args[0]).value.Bool())])
+	case e.Op != ir.OpFunc || len(e.Binders) != 1 || len(e.Binders[0].Names) != 1:
+		return t.of(e)
+	}
+	keys := p.form(e.Binders[0].Set)
+	if keys.op != ir.OpRange || !keys.parts[0].value.IsInt() || !keys.parts[1].value.IsInt() {
+		return t.of(e)
+	}
+	first, last := keys.parts[0].value.Int(), keys.parts[1].value.Int()
+	if uint64(last-first) >= mostProducts {
+		return t.of(e)
+	}
+	for i := range last - first + 1 {
+		key := value.Int(first + i)
+		unbind := p.bind(e.Binders[0].Names[0], known(key))
+		f = f.and(t.byKeys(e.Args[0]).under(keyOf(eval.Literal(key))))
+		unbind()
+	}
+	return f
+}
+
+// origin is where one leaf of a written value comes from.
+type origin struct {
+	digest uint64   // the same for two leaves that are equal in every state, unless an edit picks either
+	picks  *big.Int // the edits that decide which value it is, by their numbers in the deployed design
+}
+
+// at is the origin of the leaf at a path.
+func (s provenance) at(path []value.Value) origin {
+	for _, key := range path {
+		if key.IsNone() {
+			s = provenance{value: applied(ir.OpSet, "member", s.value), edits: s.edits.item()}
+		} else {
+			s = provenance{value: itemOf(s.value, key), edits: s.edits.at(keyOf(eval.Literal(key)))}
+		}
+	}
+	return origin{s.value.digest, union(s.edits[""][asChoice])}
+}
+
+func itemOf(f *form, key value.Value) *form {
+	if f.op == ir.OpTuple && key.IsInt() && key.Int() >= 1 && key.Int() <= int64(len(f.parts)) {
+		return f.parts[key.Int()-1]
+	}
+	return selected(f, known(key))
+}
