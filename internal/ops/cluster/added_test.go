@@ -14,14 +14,15 @@ import (
 
 	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
+	"instep/internal/selftest/known"
 )
 
 // addedStore is the store with two commands of a user's. SAVE writes its key, and then one that only some bytes lead to.
 // STAMP replaces a value if that is short, and has this reply.
-func addedStore(t *testing.T, reply string) *project.Project {
+func addedStore(t *testing.T, reply string, more ...[3]string) *project.Project {
 	dir := t.TempDir()
 	succeed(t, os.CopyFS(dir, os.DirFS(storeDesign)))
-	for _, edit := range [][3]string{
+	for _, edit := range append([][3]string{
 		{"Commands.tla", "NewCommands == <<>>", `NewCommands == <<"save", "stamp">>  Suffix(kind) == ([draft |-> ":draft"] @@ kind :> "")[kind]`},
 		{"Commands.tla", "-> Counted(t, c)", `-> Counted(t, c) [] c.op = "save" -> Ok [] c.op = "stamp" -> ` + reply},
 		{"Commands.tla", `else if (c.op = "del")`, `else if (c.op = "save") { Put(c.key, "saving"); Put(c.key \o Suffix(c.args[2]), c.args[1]); }
@@ -36,7 +37,7 @@ syntax = "STAMP key:key value"
 request = '[op |-> "stamp", key |-> key, args |-> <<value>>]'
 
 # What instep backup and`},
-	} {
+	}, more...) {
 		name := filepath.Join(dir, edit[0])
 		text := string(must(os.ReadFile(name)))
 		if !strings.Contains(text, edit[1]) {
@@ -47,9 +48,9 @@ request = '[op |-> "stamp", key |-> key, args |-> <<value>>]'
 	return must(project.Open(dir))
 }
 
-func upAdded(t *testing.T) (*Folder, *redis.ClusterClient) {
+func upAdded(t *testing.T, more ...[3]string) (*Folder, *redis.ClusterClient) {
 	plan := deploy.Plan{Groups: 1, Replicas: 3, NoCheck: true, NoCopy: true, RetainMiB: 64}
-	f, _ := upStore(t, plan, addedStore(t, "Ok"))
+	f, _ := upStore(t, plan, addedStore(t, "Ok", more...))
 	client := connect(t, f)
 	eventually(t, "the commands were enabled", func() bool { return client.Do(t.Context(), "stamp", "none", "").Err() == nil })
 	return f, client
@@ -66,6 +67,22 @@ func TestAWriteOfAKeyThatWrittenLacksIsUndone(t *testing.T) {
 	}
 	expect(t, client, "dbsize", "1")
 	expect(t, client, "save b 3 main", "OK")
+}
+
+func TestACommandThatIsUndoneLeavesAnAddedVariableAsItWas(t *testing.T) {
+	_, client := upAdded(t,
+		[3]string{"Applying.tla", "slim = FALSE,", "saves = 0, \\* @lazy\n slim = FALSE,"},
+		[3]string{"Commands.tla", `Put(c.key, "saving");`, `saves := saves + 1; Put(c.key, "saving");`},
+		[3]string{"Commands.tla", `else if (c.op = "stamp") {`, `else if (c.op = "stamp" /\ c.key = "count") { Put(c.key, FromInt(saves)); }
+			else if (c.op = "stamp") {`})
+	expect(t, client, "save {a} 1 main", "OK")
+	expect(t, client, "save {a} 2 draft", "ERR the command was not run")
+	succeed(t, client.Do(t.Context(), "stamp", "count", "").Err())
+	var wrong error
+	if saves := must(client.Get(t.Context(), "count").Result()); saves != "1" {
+		wrong = fmt.Errorf("one command has run, and %s are counted", saves)
+	}
+	known.Issue(t, "an-added-variable-is-not-undone", wrong)
 }
 
 func TestASnapshotEndsUnderAnAddedCommand(t *testing.T) {
