@@ -13,7 +13,7 @@ A test now checks the upgrades from 0.3.0 and from the release after it. CI does
 - `RetriesAreNotRefused` read an argument that 0.3.0's refusals lack.
 
 The store's blanket waivers are gone. It names each edit and limit that a search at `--effort 0.03` misses. From the last release those are 64 of 87 edits, and limits on 25 lines.
-That is most of the change, so these upgrades still rest mainly on the searches for violations. But an edit of your own, or a later one of the store, is no longer covered.
+That is most of the change, so these upgrades still rest mainly on the searches for violations. But an edit of your own, or a later one of the store, is no longer covered. [Later](bug-the-stores-waivers-go-stale.md) it came to name them all.
 Many of the limits are old ones. They count as changed because a new constant flows into a variable that they test.
 
 **Tests.** `TestAnErrorInAPropertyIsNoViolation`, and `internal/selftest/releases` with `-upgrades`, which took 18 minutes of processor time for the last release, and 26 for 0.3.0.
@@ -24,4 +24,4 @@ The lists for 0.3.0 needed a second round: a longer search missed two limits of 
 
 **What is left.** So 0.2.0's store still needs `--unchecked`, after exit code 3. It differs from today's in about a thousand edits.
 The search stops at `Workload.tla`, whose properties read a field `store` that 0.2.0's ghosts lack.
-`e2e/release_test.go`, which opens the releases' data, gives that flag for all of them in CI, since `up` searches at full effort. With `-check-releases` it leaves it out for 0.3.0 and the release after it. That has not been run yet.
+`e2e/release_test.go`, which opens the releases' data, gives that flag for all of them in CI, since `up` searches at full effort. With `-check-releases` it leaves it out from 0.3.0 on. That has not been run yet.

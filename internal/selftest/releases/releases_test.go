@@ -3,8 +3,10 @@ package releases
 import (
 	"errors"
 	"flag"
+	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"instep/internal/checker/explore"
@@ -18,6 +20,11 @@ var (
 	upgrades = flag.Bool("upgrades", false, "check the upgrades from earlier releases")
 	effort   = flag.Float64("effort", 0.1, "as for instep upgrade")
 )
+
+const today = "../../../designs/kv"
+
+// judged are the releases whose stores need no --unchecked.
+var judged = []string{"0.3.0", "262fd4c", "0.4.0"}
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -35,21 +42,43 @@ func store(t *testing.T, dir string) mixed.Version {
 	return mixed.Version{Project: p, Schema: built.Schema, Constants: built.Constants}
 }
 
+func storeOf(t *testing.T, release string) mixed.Version {
+	dir := t.TempDir()
+	must(t, exec.Command("tar", "-xzf", "../../../e2e/testdata/releases/"+release+".tar.gz", "-C", dir, "--no-same-owner", "./design").Run())
+	return store(t, filepath.Join(dir, "design"))
+}
+
 // from checks the upgrade from a release's store. A pass host by host stands for a full stop too.
 func from(t *testing.T, release string, opts mixed.Options) *mixed.Report {
 	if !*upgrades {
 		t.Skip("it runs with -upgrades")
 	}
 	t.Parallel()
-	dir := t.TempDir()
-	must(t, exec.Command("tar", "-xzf", "../../../e2e/testdata/releases/"+release+".tar.gz", "-C", dir, "--no-same-owner", "./design").Run())
-	report, err := mixed.Check(t.Context(), store(t, filepath.Join(dir, "design")), store(t, "../../../designs/kv"), opts)
+	report, err := mixed.Check(t.Context(), storeOf(t, release), store(t, today), opts)
 	must(t, err)
 	return report
 }
 
+// An id lapses whenever the store's code changes near it, and the upgrade from a release then exits with 3.
+func TestTheStoreWaivesWhatHasChangedSinceEachRelease(t *testing.T) {
+	next := store(t, today)
+	waived := mixed.Waived(next.Project)
+	for _, release := range judged {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			places, err := mixed.Waivable(storeOf(t, release), next)
+			must(t, err)
+			for _, id := range slices.Sorted(maps.Keys(places)) {
+				if !slices.Contains(waived, id) {
+					t.Errorf("no waiver names %s: %s", id, places[id])
+				}
+			}
+		})
+	}
+}
+
 func TestEarlierStoresPassTheCheckOfAnUpgrade(t *testing.T) {
-	for _, release := range []string{"0.3.0", "262fd4c", "0.4.0"} {
+	for _, release := range judged {
 		t.Run(release, func(t *testing.T) {
 			if report := from(t, release, mixed.Options{Effort: *effort}); report.Verdict != explore.OK {
 				t.Errorf("the check gives %s", report.Result)
