@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -131,10 +132,10 @@ func RouteBetween(from, to *Schema) (Route, error) {
 }
 
 // RequireWhole refuses a way back that would leave a variable of the earlier design without its data, or with another meaning,
-// and a way forward on which a rule would not read what its author saw.
+// and a way forward on which a rule would not read what its author saw, or a record would not gain its field.
 func (r Route) RequireWhole() error {
 	if !r.Back {
-		return r.requireFieldsLast()
+		return cmp.Or(r.requireFieldsLast(), r.requireFieldsGained())
 	}
 	for _, m := range r.migrations {
 		if err := m.requireWayBack(r.Owner, r.end); err != nil {
@@ -161,6 +162,22 @@ func (r Route) requireFieldsLast() error {
 		}
 		if len(m.Fields) > 0 {
 			adder = m.Name
+		}
+	}
+	return nil
+}
+
+// requireFieldsGained refuses a new field of stored records that are held as functions, unless a rule makes their variable.
+func (r Route) requireFieldsGained() error {
+	added := FieldsBetween(r.start, r.end)
+	for _, role := range r.end.Roles {
+		for _, v := range role.Vars {
+			for _, field := range v.Keyed {
+				if added[field] != nil && r.start.Stores(v.Name) && !r.Makes(v.Name) {
+					return fmt.Errorf("fields.%s would not reach the records in %s, which are held as functions, as when a step assigns to one by a computed name; "+
+						"give the migration forward.%[2]s and back.%[2]s", field, v.Name)
+				}
+			}
 		}
 	}
 	return nil

@@ -131,6 +131,8 @@ type Var struct {
 	Durable bool   `json:"durable,omitempty"` // or lazy
 	// ByCourier says that it is a function on the ids of the couriers; see Couriers.
 	ByCourier bool `json:"by_courier,omitempty"`
+	// Keyed lists the fields of migrations that its records have where Type shows only a function. They cannot be gained.
+	Keyed []string `json:"keyed,omitempty"`
 }
 
 // Step is one label of one process.

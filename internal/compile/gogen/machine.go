@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"go/token"
+	"maps"
 	"slices"
 
 	"instep/internal/compile/gogen/tree"
@@ -152,6 +153,13 @@ func (m *machine) describeVar(v *types.Var) {
 	described := schema.Var{Name: v.Short, Type: describeAs(v.Type, v.Durable || v.Lazy), Durable: v.Durable || v.Lazy, ByCourier: v.ByCourier}
 	if v.Owner != nil {
 		described.Process = v.Owner.Name
+	}
+	for _, migration := range m.options.Migrations {
+		for _, field := range slices.Sorted(maps.Keys(migration.Fields)) {
+			if described.Durable && m.HoldsAsKey(v.Type, field) {
+				described.Keyed = append(described.Keyed, field)
+			}
+		}
 	}
 	m.described.Vars = append(m.described.Vars, described)
 	if v.Flushed {

@@ -19,6 +19,8 @@ type Program struct {
 	Notes []diag.Note
 	// Doomed lists the assignments that can only fail. The model may pass over those, and a node cannot.
 	Doomed diag.List
+
+	keyed map[keyedField]bool
 }
 
 // Role is one kind of node.
