@@ -1,6 +1,6 @@
 # A partition of over a minute left a gap for good
 
-Found by an independent tester (a model) of the core under faults.
+Found by an independent tester (a model) of the core under faults. It is **open for a partition that outlasts 512 MiB of log.**
 
 **How it showed.** One machine of three was cut off for 70 s. Nothing was lost, and a replay passed, but the checkers said `gaps`: "the invariants were not evaluated".
 
@@ -10,4 +10,13 @@ Found by an independent tester (a model) of the core under faults.
 
 **Test.** `TestCutsAreMadeUpForHoweverLateTheirLogComes`. `TestCutsThatWereGivenUpAreAGapUntilAReplayHasThem` now sets the bound in bytes as well.
 
-**Cost.** While such a host is away, the others keep up to that much more log, and a checker that restarts replays it. Beyond the bound the gap stays, since a host that never returns must not pin the log for ever.
+**Cost.** While such a host is away, the others keep up to that much more log, and a checker that restarts replays it.
+
+**Still open.** Beyond the bound the gap stays, since a host that never returns must not pin the log for ever. `TestAPartitionOfAnyLengthLeavesNoGap` shows that with a bound of one byte, and is expected to fail.
+The cuts need the other nodes' states of that time, so any bound on their disks leaves such a gap. These ideas were judged by reading:
+
+| Idea | Why not |
+| --- | --- |
+| A larger bound | It only moves the limit, and not far: a copy that is 2 GiB beyond its pin stops taking its stream. |
+| Evaluate the invariants with the absent node's last known state | That is no consistent cut, so a right run could fail. |
+| Pass without those cuts | What was not judged is no pass. |

@@ -9,3 +9,5 @@
 **Fixed in part.** The budget is a third of `--disk` for each keeper that a log has, so two thirds on three machines or more. `TestTheCopiesBudgetGrowsWithTheSecondKeeper` in `mirror` failed before that.
 
 **Still open.** A larger state passes that budget too. To keep the checkpoints then would break the bound on the disk that copies take, and was not tried. `TestACopyBeyondItsBudgetOutlivesItsHostsDisk` shows it. The verdict is a gap, never a pass.
+
+A stand-in needs checkpoints only of the hosts on the checker's own machine, since it can fetch the others'. To give those up last would move the limit again, and not remove it. That was not built.

@@ -51,6 +51,29 @@ func TestNodeRedisKeepsTheAddressOfACallThatHasNoReply(t *testing.T) {
 	known.Issue(t, "restart-fails-node-redis-writes", wrong)
 }
 
+// It looks up each command's node by itself, in a map that another thread may change meanwhile, and resends what is redirected.
+func TestAPipelineThatIsSplitBetweenTwoLeadersKeepsItsOrder(t *testing.T) {
+	former, leader := newRig(""), new(rig)
+	c := former.router.cluster
+	leader.Gateway = must(NewRouter(leader, c, hints.NewTable(c.Groups), storeCodec).Open(c.Nodes[1])).(*Gateway)
+	leader.handler = leader.door.accept(leader)
+	former.after(0, port.Status{Leader: 2, Term: 2})
+	leader.after(0, port.Status{Role: port.Leader, Leader: 2, Term: 2, Serving: true})
+	former.send("set k first\n")
+	leader.send("set k second\n")
+	if len(former.take()) > 0 {
+		former.answer(1, reply{kind: "moved", n: 2})
+	}
+	if strings.HasPrefix(string(former.out), "-MOVED") {
+		leader.send("set k first\n")
+	}
+	var wrong error
+	if taken := fmt.Sprint(leader.take()); strings.Index(taken, "first") > strings.Index(taken, "second") {
+		wrong = fmt.Errorf("the leader was given %q", taken)
+	}
+	known.Issue(t, "threads-reorder-a-redis-py-pipeline", wrong)
+}
+
 // It keeps a master when a MOVED names another, and asks both.
 func TestAMapWithTwoNodesOfAGroupCountsItOnce(t *testing.T) {
 	first, second := newRig(""), new(rig)

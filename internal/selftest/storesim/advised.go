@@ -49,6 +49,13 @@ type inbox struct {
 	seq      int64
 }
 
+func (b *inbox) give(order string, n int64) {
+	if body, takes := b.book.Request(order, n); takes {
+		b.seq++
+		b.requests = append(b.requests, port.Request{Conn: 1, Seq: b.seq, Body: body})
+	}
+}
+
 func (b *inbox) Requests() (requests []port.Request, closed []int64) {
 	requests = b.requests
 	b.requests = nil
@@ -133,11 +140,7 @@ func (a *advised) advise(id int) {
 		}
 	}
 	for _, order := range h.advisor.Plan(a.Now()) {
-		b := h.inboxes[a.file.NodesOn(id)[order.Slot].ID]
-		if body, takes := b.book.Request(order.Name, int64(order.Index+1)); takes {
-			b.seq++
-			b.requests = append(b.requests, port.Request{Conn: 1, Seq: b.seq, Body: body})
-		}
+		h.inboxes[a.file.NodesOn(id)[order.Slot].ID].give(order.Name, int64(order.Index+1))
 	}
 }
 

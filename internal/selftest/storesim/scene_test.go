@@ -24,6 +24,17 @@ func TestScenes(t *testing.T) {
 			play(t, binary, scene)
 		})
 	}
+	t.Run("drain-two", func(t *testing.T) {
+		t.Parallel()
+		said, err := exec.CommandContext(t.Context(), binary, "-scene", "drain-two", "-first", strconv.Itoa(*first)).CombinedOutput()
+		if !bytes.Contains(said, []byte("pass a lead to each other")) {
+			must(t, err)
+		}
+		if err != nil {
+			err = fmt.Errorf("%s", said)
+		}
+		known.Issue(t, "two-draining-nodes-pass-the-lead-to-each-other", err)
+	})
 	for _, scene := range []string{"slow-writes", "slow-failover"} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/sim"
+	"instep/runtime/declare"
 )
 
 // leaveWithin is how soon leaders must have left a sick machine.
@@ -74,6 +75,23 @@ func noClients(a *advised) (string, error) {
 	report := fmt.Sprintf("longest wait %v, with a client's timeout of %v", longest, userTimeout)
 	if longest > leaveWithin || a.terms() != terms {
 		return report, fmt.Errorf("that is too long, or there were later elections (%d)", a.terms()-terms)
+	}
+	return report, nil
+}
+
+// drainTwo drains hosts 0 and 1 together. Each of their leads must leave them, in at most two handovers.
+func drainTwo(a *advised) (string, error) {
+	terms := a.terms()
+	for _, h := range a.hosts[:2] {
+		for _, b := range h.inboxes {
+			b.give(declare.Drain, 0)
+		}
+	}
+	a.Run(time.Second)
+	elections := a.terms() - terms
+	report := fmt.Sprintf("%d elections in a second", elections)
+	if a.leads(0) || a.leads(1) || elections > 2*int64(a.file.Groups) {
+		return report, errors.New("the draining hosts pass a lead to each other")
 	}
 	return report, nil
 }

@@ -97,6 +97,16 @@ func TestAReceiptOfAnEarlierLogIsAGapOnlyIfItsBlockWasNotChecked(t *testing.T) {
 	}
 }
 
+func TestAReceiptOfAnEarlierBranchIsAGapOnlyIfItsBlockWasNotChecked(t *testing.T) {
+	t.Parallel()
+	r, before := simulate(t, "rollback-receipt-stale"), simulate(t, "rollback-receipt-before")
+	r.expect(defaults, verify.Gaps, "less log than it is known to have written")
+	k := keeperOf(r, 1)
+	k.add(before, 1, whole, mirror.Sealed)
+	k.add(r, 1, whole, mirror.Unavailable)
+	k.eachWay(r, defaults, func(got *verify.Result) bool { return got.Result == verify.Pass })
+}
+
 // The host has not started since the receipt was written, so no boot tells of it.
 func TestAnIdleHostsReceiptOfAnEarlierLogIsAGapOnlyIfItsBlockWasNotChecked(t *testing.T) {
 	t.Parallel()
@@ -243,8 +253,8 @@ func TestCutsAreMadeUpForHoweverLateTheirLogComes(t *testing.T) {
 	}
 }
 
-func TestCutsThatWereGivenUpAreAGapUntilAReplayHasThem(t *testing.T) {
-	t.Parallel()
+// outlastTheHeldLog follows a run in which a host's log comes only after more than MaxHeld of the others'.
+func outlastTheHeldLog(t *testing.T) (*recorded, *verify.Result) {
 	r := simulate(t, "long")
 	k := keeperOf(r, 1)
 	cutOff := k.add(r, 1, r.clockAt(1, 0.2), mirror.Unavailable)
@@ -256,10 +266,25 @@ func TestCutsThatWereGivenUpAreAGapUntilAReplayHasThem(t *testing.T) {
 			cutOff.grow(whole, mirror.Unavailable)
 		}
 	}
-	if got := r.run(k.alone(r), opts); got.Result != verify.Gaps || !got.Gaps[0].Unjudged {
+	return r, r.run(k.alone(r), opts)
+}
+
+func TestCutsThatWereGivenUpAreAGapUntilAReplayHasThem(t *testing.T) {
+	t.Parallel()
+	r, got := outlastTheHeldLog(t)
+	if got.Result != verify.Gaps || !got.Gaps[0].Unjudged {
 		t.Error(got)
 	}
 	r.expect(asking("Behind"), verify.Pass)
+}
+
+func TestAPartitionOfAnyLengthLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if _, got := outlastTheHeldLog(t); got.Result != verify.Pass {
+		wrong = fmt.Errorf("nothing was lost: %v", got)
+	}
+	known.Issue(t, "a-long-partition-leaves-a-gap", wrong)
 }
 
 func TestMarksVouchOnlyForWhatTheirCheckEvaluated(t *testing.T) {

@@ -244,7 +244,8 @@ func (n *node) rejoin() {
 // hostBoot notes that the node's process has started, perhaps without the end of its log.
 func (n *node) hostBoot(s *record.Segment) {
 	p := n.host.part
-	if b := s.Boot; b.OtherLog != 0 && n.host.checked.isPast(record.Receipt{Log: b.OtherLog, Clock: b.Flushed}, s.Clock) {
+	if b := s.Boot; b.OtherLog != 0 && n.host.checked.isPast(record.Receipt{Log: b.OtherLog, Clock: b.Flushed}, s.Clock) ||
+		b.Witnessed && n.hasCheckedAround(b.Flushed, s.Clock) {
 		s = withoutReceipt(*s)
 	}
 	b := s.Boot
@@ -286,9 +287,19 @@ func (n *node) hostBoot(s *record.Segment) {
 	g.Damaged = g.Damaged || b.End == record.Damaged || b.End == record.Shortened || b.Salvaged
 	g.Copied = b.Copied
 	g.Unbounded = g.Unbounded || b.Copied && !p.goesBack(s.Start) // its keeper's copy may be just as old
-	g.Unwatched = g.isHarmless() && b.End != record.Stopped && p.wasUnwatched(s.Clock)
+	g.Unwatched = g.isHarmless() && b.End != record.Stopped && !b.Witnessed && p.wasUnwatched(s.Clock)
 	n.lose(n.keep(g))
 	n.hasForgotten = n.hasForgotten || g.tookFlushed()
+}
+
+// hasCheckedAround reports whether a receipt's clock is in no loss of the node's, and before one that began before
+// its log's end. The receipt's block has then been checked, and its absence was judged with that loss.
+func (n *node) hasCheckedAround(flushed, end uint64) bool {
+	covers := func(g *Gap) bool {
+		return g.Lost && g.Clock < flushed && (g.AtMost == 0 || g.millisecondsTo(flushed) <= g.AtMost)
+	}
+	follows := func(g *Gap) bool { return g.Lost && flushed <= g.Clock && g.Clock < end }
+	return slices.ContainsFunc(n.gaps, follows) && !slices.ContainsFunc(n.gaps, covers)
 }
 
 // withoutReceipt gives a header as if its host had found no receipt.

@@ -134,6 +134,9 @@ type Boot struct {
 	// OtherLog is the receipt's log, if that is another one, and nothing else refutes this. A release that keeps no
 	// receipt may have gone on to this log since.
 	OtherLog uint64 `json:"other_log,omitempty"`
+	// Witnessed says that the witness would vouch for the log, if the receipt did not refute that. A release that keeps no
+	// receipt has run on the log since.
+	Witnessed bool `json:"witnessed,omitempty"`
 	// Copied says that no witness vouched for the log, and that its receipt is a copy of the file that the host wrote.
 	// So the whole cluster folder is a copy, and the original may have gone on.
 	Copied bool `json:"copied,omitempty"`

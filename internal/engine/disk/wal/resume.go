@@ -12,6 +12,7 @@ import (
 func (r *recovery) resume() error {
 	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0, Beside: r.Beside}
 	boot.Refuted = r.seen != nil && !r.vouched || r.reader != nil && (r.isShort() || r.isBehindReceipt())
+	boot.Witnessed = r.reader != nil && r.seen != nil && !r.gainsaid && !r.isShort() && r.isBehindReceipt()
 	boot.Copied = r.isCopied()
 	if r.receipted != nil && (r.reader == nil || r.isBehindReceipt()) {
 		boot.Flushed = r.receipted.Clock

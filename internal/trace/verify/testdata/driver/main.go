@@ -210,6 +210,15 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
 		keepsReceipts = true
 		restart(second, second.Stop)
+	case "rollback-receipt-stale", "rollback-receipt-before":
+		// The same with an old disk, and a long stop between the two releases.
+		old := second.Disk.CopyFlushed()
+		if pass(); scenario == "rollback-receipt-stale" {
+			keepsReceipts = false
+			restart(second, func() { second.PowerCut(); second.Disk.Restore(old) })
+			keepsReceipts = true
+			restart(second, func() { second.Stop(); c.Run(3 * time.Second) })
+		}
 	case "wipe-long":
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
 		c.Run(4 * time.Second)
