@@ -9,6 +9,7 @@ A `with` dropped the test unless the whole value was infinite. The evaluator and
 
 **Fix.** A written range has a test, and the mark `vast`, which goes on to each tested set that is made from it or from an infinite set (`types/set.go`).
 A `with` of such a set stands for its text, with the variables as they were. The evaluator and the replay keep a named range's bounds.
+A function on a constant range that is too large to build is treated as one on an infinite set.
 
 **What failed.** I first changed only the evaluator, and the test showed that the replay has a rule of its own for `with`.
 

@@ -117,12 +117,12 @@ func (r Range) Keys() iter.Seq[int64] {
 // Nth gives member i, counted from 0.
 func (r Range) Nth(i int) int64 { return r.lo + int64(i) }
 
-// maxMembers bounds the sets that are built from a range or by enumeration.
-const maxMembers = 10_000_000
+// MaxMembers bounds the sets that are built from a range or by enumeration.
+const MaxMembers = 10_000_000
 
 // CheckSize raises a fault if a set of n members is too large to build.
 func CheckSize(n int64) {
-	if n > maxMembers {
+	if n > MaxMembers {
 		failf("a set of %d members is too large to build", n)
 	}
 }

@@ -277,8 +277,8 @@ func functions(from, to ValueSet, distinct bool) (all ValueSet) {
 		} else {
 			size *= to.Len()
 		}
-		if size > maxMembers {
-			failf("a set of more than %d members is too large to build", maxMembers)
+		if size > MaxMembers {
+			failf("a set of more than %d members is too large to build", MaxMembers)
 		}
 	}
 	keys := slices.Collect(from.Keys())

@@ -20,6 +20,7 @@ func TestANamedRangeIsNotBuilt(t *testing.T) {
 		`with (v = {i \in IF x = 7 THEN {} ELSE Nat : i > x}) { x := 7; assert x \in v /\ 3 \notin v; }`,
 		`with (v = SUBSET (IF x = 7 THEN {} ELSE Nat)) { x := 7; assert {x} \in v; }`,
 		`with (v = [amount : 1..Most]) { assert [amount |-> x] \in v; }`,
+		`with (g = [i \in 0..Most |-> i \div 2]) { assert g[x] = 1; }`,
 	} {
 		archetypes = append(archetypes, `() variables x = 3, n = Most; { l: `+statement+`; }`)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"instep/internal/front/ir"
+	"instep/runtime/data"
 )
 
 // set views e as a Set.
@@ -283,6 +284,9 @@ func (c *checker) comprehension(e *ir.Expr, sc *scope) *Expr {
 				return kept // it is named to be gone through, and so is computed once
 			}
 			return madeFrom(kept, set)
+		}
+		if lo, hi, ok := set.Bounds(); ok && lo <= hi && uint64(hi-lo) >= data.MaxMembers {
+			return c.fail("a function's domain is too large to build") // so a name for it is applied by its text
 		}
 		return c.each(e.Op, set, e.Binders[0].Names[0].Name, body)
 	}
