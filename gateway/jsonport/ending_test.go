@@ -140,6 +140,47 @@ func TestAClientThatHasClosedItsHalfStillAwaitsItsReply(t *testing.T) {
 	}
 }
 
+// tickFor runs the port's loop, with ticks that are a second apart by its clock.
+func (k *taker) tickFor(span time.Duration) {
+	for at := time.Duration(0); at < span; at += time.Second {
+		k.port.Tick(k.loop.Now()+at, port.Status{})
+		k.loop.Flush()
+		k.loop.Poll(5 * time.Millisecond)
+	}
+}
+
+func TestAPausedConnectionClosesOnlyIfItsClientHasGone(t *testing.T) {
+	for _, requests := range []int{2 * maxOwed, 8 << 20} {
+		gone, there := newTaker(t), newTaker(t)
+		gone.ask(requests, gone.Close)
+		there.ask(requests, there.CloseWrite)
+		gone.tickFor(5 * linger)
+		there.tickFor(5 * linger)
+		if len(gone.port.closed) != 1 || len(there.port.closed) != 0 {
+			t.Errorf("after %d requests, %v have closed of one that has gone, and %v of one that is there", requests, gone.port.closed, there.port.closed)
+		}
+	}
+}
+
+func TestRequestsThatWaitInTheDesignShutOutNoOtherClient(t *testing.T) {
+	p := &Port{net: new(stream), clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer},
+		conns: map[int64]*conn{}}
+	p.pending = maxPending // all of which the node has read
+	const line = "7\n"
+	if used := p.accept(new(stream)).Received([]byte(line + line)); used != len(line) {
+		t.Fatalf("%d requests of a new client were taken", used/len(line))
+	}
+	for range 2 * maxBeyond / perRequest {
+		p.accept(new(stream)).Received([]byte(line))
+	}
+	if beyond := p.pending - maxPending; beyond > maxBeyond+maxLine/2 {
+		t.Errorf("%d bytes were taken before the node could say that it is behind", beyond)
+	}
+	if p.Tick(0, port.Status{}); p.accept(new(stream)).Received([]byte(line)) == 0 {
+		t.Error("none is taken after the next tick")
+	}
+}
+
 func TestADeepPipelineIsNotProbedForEachBatch(t *testing.T) {
 	k := newTaker(t)
 	k.ask(8<<20, func() error { return nil })

@@ -31,6 +31,9 @@ const (
 	maxOwed    = 1024     // requests of one connection that have no reply
 	maxPending = 32 << 20 // bytes of those of all connections
 	maxUnread  = 1 << 20
+	// Beyond maxPending, a connection may still have one request, which may be what the others wait for in the design.
+	// About maxBeyond bytes of those are taken between two ticks.
+	maxBeyond = 1 << 20
 	// From busyPending on, a connection may have only busyOwed, so that deep pipelines make no long queue for others.
 	busyPending = 4 << 20
 	busyOwed    = 64
@@ -61,6 +64,7 @@ type Port struct {
 	conns    map[int64]*conn
 	lastID   int64
 	pending  int
+	beyond   int         // bytes that have been taken beyond maxPending since the last tick
 	isBehind atomic.Bool // the node has too much unread
 	requests []port.Request
 	taken    []port.Request // by the last call of Requests
@@ -87,6 +91,7 @@ type conn struct {
 	since       time.Duration // its start or its end; while it is ending, its last progress
 	probe       probe
 	streamsTill time.Duration
+	soughtAt    time.Duration // when it was last not held up by its requests, or was probed for that
 }
 
 type answer struct {
@@ -107,6 +112,7 @@ func Open(net netio.Net, clients *quota.Clients, addr string, accepts func(passw
 func (p *Port) accept(stream netio.Conn) netio.Handler {
 	p.lastID++
 	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]int{}, known: p.accepts == nil, since: p.net.Now()}
+	c.soughtAt = c.since
 	p.conns[c.id] = c
 	c.seat = p.clients.Arrive(c)
 	return c
@@ -164,6 +170,7 @@ func (c *conn) lineOf(seq int64) int64 {
 
 // Tick implements port.Frontend.
 func (p *Port) Tick(now time.Duration, _ port.Status) {
+	p.beyond = 0
 	for _, c := range p.conns {
 		c.refused = 0
 		c.ageProbe()
@@ -181,6 +188,7 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 			c.close()
 		default:
 			c.stream.Pause(c.full())
+			c.seekEnd(now)
 		}
 	}
 	p.clients.Shed(p.net.Now())
@@ -189,7 +197,11 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 // HeedUnread implements port.Heeding.
 func (p *Port) HeedUnread(unread func() int) { p.isBehind.Store(unread() >= port.MaxUnread) }
 
-func (p *Port) full() bool { return p.pending >= maxPending || p.isBehind.Load() }
+// isShutOut reports whether the port has no room for the connection's next request.
+func (c *conn) isShutOut() bool {
+	p := c.port
+	return p.isBehind.Load() || p.pending >= maxPending && (len(c.owed) > 0 || p.beyond >= maxBeyond)
+}
 
 // Shutdown implements port.Frontend.
 func (p *Port) Shutdown() {
@@ -206,14 +218,14 @@ func (p *Port) Shutdown() {
 func (c *conn) full() bool {
 	unread := c.stream.Queued()
 	expected := len(c.owed) * c.replySize
-	return len(c.owed) >= maxOwed || c.port.full() || unread >= maxUnread || expected >= maxExpected ||
+	return len(c.owed) >= maxOwed || c.isShutOut() || unread >= maxUnread || expected >= maxExpected ||
 		len(c.owed) >= busyOwed && c.port.pending >= busyPending || c.refused >= maxRefused ||
 		unread+expected > quota.Small && c.port.clients.Crowded()
 }
 
 // Ration implements netio.Rationer.
 func (c *conn) Ration() int {
-	if c.port.full() {
+	if c.isShutOut() {
 		return trickle
 	}
 	return 0
@@ -363,6 +375,9 @@ func (c *conn) take(line []byte) {
 	c.seq++
 	c.lines.add(c.seq, c.line)
 	c.owed[c.seq] = len(body) + perRequest
+	if p.pending >= maxPending {
+		p.beyond += len(body) + perRequest
+	}
 	p.pending += len(body) + perRequest
 	p.requests = append(p.requests, port.Request{Conn: c.id, Seq: c.seq, Body: body})
 }

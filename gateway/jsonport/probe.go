@@ -40,6 +40,23 @@ func (p *Port) Awaits(conn int64) bool {
 	return c.Undelivered() == 0
 }
 
+// seekEnd finds out whether the client has gone, if its own requests have long kept the connection from being read.
+// A node that is only behind will come to the client's last lines, so those are not given up.
+func (c *conn) seekEnd(now time.Duration) {
+	switch {
+	case len(c.owed) == 0 || !c.full() || c.port.isBehind.Load():
+		c.soughtAt = now
+	case now < c.soughtAt+linger/2:
+	case netio.IsBroken(c.stream):
+		c.Drop()
+	default:
+		c.soughtAt = now
+		if c.stream.Queued() == 0 && c.mayHaveLeft() {
+			c.stream.Write([]byte{' '})
+		}
+	}
+}
+
 func (c *conn) mayHaveLeft() bool {
 	return c.ending || netio.HasHungUp(c.stream) || c.port.net.Now() >= c.streamsTill && netio.IsBackedUp(c.stream)
 }
