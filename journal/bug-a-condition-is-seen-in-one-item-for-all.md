@@ -16,7 +16,8 @@ If the edit decides that write, or picks that scalar, then both steps must take 
 - Trying an edit to the end of each search, in case a later value has more items. The store's test of `OnceBytes` had not ended after 8 minutes on a busy machine. An edit is now tried for 4,096 states after its last new item.
 - Asking it of statements that the edit does not reach. A changed `await` only puts those off, and was refused.
 - Taking all keys of `[k \in 0..1 |-> IF k = 1 THEN Rate ELSE 0]` as picked by `Rate`. A short range is now gone through key by key.
+- Counting what is seen after a jump, in any pair of labels that the edit sets apart. Later pairs no longer fit the variables, so an item differed that cannot, and a change passed. Only the steps on the edit's own way now count, against the step that it avoids. `TestEachLeafOfAStepThatAnEditLeadsToMustDiffer` shows it.
 
 **Cost.** A harmless edit that picks between two values with an equal item, spelt differently, needs a waiver. Ids are as before.
 
-**Bounds.** An item that no tried state has is not asked for, and one state in which an item differs stands for all.
+**Bounds.** An item that no tried state has is not asked for, and one state in which an item differs stands for all. Items are compared step by step, so one that the other version makes equal only in a later step counts as seen.

@@ -232,9 +232,18 @@ type doubt struct {
 	reason string
 }
 
-// changesBetween compares the constants by name. One that only the old settings have is compared with one
-// that only the new settings have, unless it has the value of any such.
+// changesBetween gives the changes, with all that the searches must see of each edit.
 func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
+	cs, m := listChanges(versions, deployed)
+	ids := cs.verdicts.ids
+	cs.verdicts = m.claims(deployed[1].sent)
+	cs.verdicts.ids = ids
+	return cs
+}
+
+// listChanges compares the constants by name. One that only the old settings have is compared with one
+// that only the new settings have, unless it has the value of any such.
+func listChanges(versions pair[Version], deployed pair[*nodeCode]) (*changes, *merger) {
 	cs := &changes{replicated: deployed[1].nodes > 1, carried: map[pair[string]]bool{}, words: vocabularyOf(versions)}
 	compare := func(old, now string) (c change, differs bool) {
 		c.names = pair[string]{old, now}
@@ -268,8 +277,7 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	cs.scales = scalesBetween(unfolded)
 	m := cs.merge(deployed)
 	cs.doubts = []doubt{{m.newHazards, hazardReason}, {m.changedInMoving(), movingReason}}
-	cs.verdicts = m.claims(deployed[1].sent)
-	cs.verdicts.ids = map[edit]string{}
+	cs.verdicts = &verdicts{ids: map[edit]string{}}
 	for _, e := range m.edits {
 		cs.verdicts.ids[e] = m.idOf(e, deployed)
 	}
@@ -279,7 +287,7 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 		cs.limits.needs = slices.DeleteFunc(cs.limits.needs, func(n *need) bool { return !n.isAsserted() })
 		cs.scales.exposed, cs.scales.unseen = nil, nil
 	}
-	return cs
+	return cs, m
 }
 
 // carriage is how the changes appear in the models of one configuration.

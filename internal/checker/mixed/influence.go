@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"instep/internal/front/ir"
+	"instep/internal/front/value"
 )
 
 // This file says which edits can change each part of an expression's value.
@@ -207,6 +208,17 @@ func keyOf(e *ir.Expr) string {
 		return strings.ReplaceAll(e.Str, ".", " ")
 	case ir.OpInt:
 		return fmt.Sprint(atPosition, e.Int)
+	}
+	return anyKey
+}
+
+// partOf is keyOf for a value.
+func partOf(key value.Value) string {
+	switch key.Kind() {
+	case value.KindString:
+		return keyOf(&ir.Expr{Op: ir.OpString, Str: key.Text()})
+	case value.KindInt:
+		return keyOf(&ir.Expr{Op: ir.OpInt, Int: key.Int()})
 	}
 	return anyKey
 }

@@ -169,17 +169,34 @@ func (r result) occurrences(of write, l leaf, self value.Value) (n int) {
 	return n
 }
 
+// writtenBy is a digest of all that one statement has written, and where.
+func (r result) writtenBy(statement *watchedWriter) (digest uint64) {
+	for _, one := range r.writes {
+		if one.watchedWriter != statement {
+			continue
+		}
+		digest = hashOf("", digest, one.whole.Digest())
+		for _, key := range one.at {
+			digest = hashOf("", digest, key.Digest())
+		}
+	}
+	return digest
+}
+
 // weighLeaves accounts for each leaf that one move writes, against another that differs from it by an edit.
 func (w *witness) weighLeaves(number int, self value.Value, moved, other *successors) {
 	deployed := w.verdicts.numbers[w.edits[number]]
-	if w.writers == nil || w.edits[number].isForStrings() || moved.hasFailed || other.hasFailed || moved.shown == other.shown {
+	if w.writers == nil || w.isAdrift || w.edits[number].isForStrings() || moved.hasFailed || other.hasFailed || moved.shown == other.shown {
 		return
 	}
 	others := w.resultsOf(other, moved)
 	for _, r := range w.resultsOf(moved, other) {
 		for _, one := range r.writes {
-			at := one.variable.Index
-			if one.bears.Bit(deployed) == 0 || !slices.ContainsFunc(others, func(o result) bool { return !alike(o.state[at], r.state[at]) }) {
+			differs := func(o result) bool {
+				at := one.variable.Index
+				return !alike(o.state[at], r.state[at]) && o.writtenBy(one.watchedWriter) != r.writtenBy(one.watchedWriter)
+			}
+			if one.bears.Bit(deployed) == 0 || !slices.ContainsFunc(others, differs) {
 				continue
 			}
 			for _, l := range leavesOf(one.whole, leaf{}, false) {
@@ -197,6 +214,12 @@ func (w *witness) weighLeaf(number int, self value.Value, r result, others []res
 		l.name += fmt.Sprint(" in round ", one.round+1)
 	}
 	c := claim{e, target{w.nameOf(one.variable), l.name, station{one.route, one.pos, differsThere}}}
+	isSameRun := func(twin write) bool {
+		return twin.watchedWriter == one.watchedWriter && twin.round == one.round && twin.isBeside(one)
+	}
+	if slices.ContainsFunc(others, func(o result) bool { return slices.ContainsFunc(o.writes, isSameRun) }) {
+		c.target.station.key++ // what the edit does to the value says nothing of a step that does not write it
+	}
 	deployed := w.verdicts.numbers[e]
 	if union(one.decides, from.picks).Bit(deployed) == 0 || w.own.isSettled(c) {
 		return

@@ -2,6 +2,7 @@ package mixed_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"instep/internal/checker/explore"
@@ -54,6 +55,29 @@ func TestALeafThatVariesAlikeInBothVersionsIsNotPassed(t *testing.T) {
 			requireVerdict(t, old, next, explore.Invariant, "")
 		})
 	}
+}
+
+func TestEachLeafOfAStepThatAnEditLeadsToMustDiffer(t *testing.T) {
+	t.Parallel()
+	for steps, want := range map[string]explore.Verdict{
+		"books := <<1, due>>;":                       explore.Incomplete,
+		"balance := 1;\n book: books := <<1, due>>;": explore.Incomplete,
+		"books := <<1, due + 1>>;":                   explore.OK,
+	} {
+		step := "due := n; books[2] := more; }; if (Rate > 0) { pay: " + steps + " };\n paid: with (n = 0) { due := n;"
+		old, next := withRate(t, "due = 0,\n books = <<0, 0>>, \\* @durable", "0", step)
+		if r := upgrade(t, old, next, false); r.Verdict != want || want != explore.OK && !strings.Contains(r.Reason, "the part [2]") {
+			t.Errorf("with %s, the check gives %s", steps, r.Result)
+		}
+	}
+}
+
+func TestEachLeafOfAMessageMustDiffer(t *testing.T) {
+	t.Parallel()
+	const send = "with (n = r.body, more = n * n * n * n - 6 * n * n * n + 11 * n * n - 5 * n) {" +
+		"if (Rate > 0) { net[2] := Append(<<1>>, n); } else { net[2] := Append(<<0>>, more); }; };"
+	old, next := withRate(t, "books = 0, \\* @durable", "b", "skip;", "net[2] := log;", send)
+	requireVerdict(t, old, next, explore.Incomplete, "the part [2] of what the statement at bank.tla:")
 }
 
 func TestALeafWithOneSourceInBothVersionsNeedNotDiffer(t *testing.T) {

@@ -72,7 +72,8 @@ func Waivable(old, next Version) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	cs, places := changesBetween(s.versions, deployed), map[string]string{}
+	cs, _ := listChanges(s.versions, deployed)
+	places := map[string]string{}
 	for e, id := range cs.verdicts.ids {
 		places[id] = max(places[id], e.String())
 	}

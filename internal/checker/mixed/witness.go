@@ -52,7 +52,10 @@ type witness struct {
 	trail     *ir.Var        // lists the watched statements that a step has run
 
 	writers []*watchedWriter
-	lingers map[int]int // for how many more states each edit is tried in any case
+	forks   map[stop]fork
+	// isAdrift says that this trial has another label, which its variables need not fit. Only forks weigh leaves so.
+	isAdrift bool
+	lingers  map[int]int // for how many more states each edit is tried in any case
 }
 
 const undoNone, undoAll = -1, -2
@@ -68,6 +71,15 @@ const mostTried = 1 << 20
 
 // The share of an edit's trials that are made is halved after each so many in vain, and at most so often.
 const patience, mostHalvings = 1 << 10, 8
+
+// stop is an edit, by its number, and the digest of a label to which it leads a process.
+type stop struct {
+	number int
+	label  uint64
+}
+
+// fork is the label at which an edit turns a process aside, and the one to which that would have gone.
+type fork struct{ from, other value.Value }
 
 // move is the steps of one process.
 type move struct {
@@ -92,7 +104,7 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 		return w.undo == number || w.undo == undoAll
 	}
 	w.isResource = map[*ir.Var]bool{w.design.PC: true}
-	w.lingers = map[int]int{}
+	w.lingers, w.forks = map[int]int{}, map[stop]fork{}
 	w.inVain, w.rounds = map[edit]int{}, map[round]bool{}
 	w.readings, w.hasVaried = map[reading]readings{}, map[watch]bool{}
 	w.trail = &ir.Var{Name: "statements run", Index: len(w.design.Vars)}
@@ -274,8 +286,11 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 			if w.isShown[v.Index] && without.hasFailed {
 				continue // stored variables may differ together, and then one alone need not fit the others
 			}
+			w.isAdrift = v == w.design.PC
 			w.weigh(number, m, now, without, without)
+			w.isAdrift = false
 		}
+		w.tryFork(number, m, state, view)
 		// What a constant does in the new version, that version's own checks show. It must be seen while a node is still old.
 		if !asked[number] || w.ofConstants[number] && !fault.RunsOld(state[w.clock.Index], m.self) {
 			continue
@@ -287,6 +302,26 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 			continue
 		}
 		w.weigh(number, m, now, w.take(m, state, number), old)
+	}
+}
+
+// tryFork weighs the leaves that a move writes, against the step that it would take if the edit had not led it there.
+func (w *witness) tryFork(number int, m move, state eval.State, view uint64) {
+	pc := w.design.PC
+	if pc == nil || !w.hasEnoughNodes {
+		return
+	}
+	f, isAside := w.forks[stop{number, ownPart(state, pc, m.self).Digest()}]
+	if !isAside || !w.isUntried(hashOf("fork", view, uint64(number), f.other.Digest())) {
+		return
+	}
+	now, without := w.take(m, state, undoNone), w.take(m, withOwnPart(state, pc, m.self, f.other), undoNone)
+	w.weighLeaves(number, m.self, now, without)
+	w.weighLeaves(number, m.self, without, now)
+	for _, s := range now.all {
+		if next := ownPart(s.state, pc, m.self); !alike(next, f.from) && !alike(next, f.other) {
+			w.forks[stop{number, next.Digest()}] = f
+		}
 	}
 }
 
@@ -355,6 +390,9 @@ func (w *witness) followJumps(number int, m move, now, without *successors) {
 	}
 	if held, other := onlyOf(now, without), onlyOf(without, now); !alike(held, other) {
 		w.follow(number, pc, held, other)
+		if !w.isAdrift {
+			w.forks[stop{number, held.Digest()}] = fork{value.Keep(labelOf(now.all[len(now.all)-1])), value.Keep(other)}
+		}
 	}
 }
 
@@ -387,7 +425,7 @@ func (w *witness) changesOf(t target, all []successor) map[uint64]bool {
 	}
 	digests := map[uint64]bool{}
 	for _, s := range all {
-		if v == nil || s.from == nil {
+		if v == nil || s.from == nil || s.state[v.Index] == s.from[v.Index] {
 			continue
 		}
 		if digest := digestOf(s.state[v.Index], path); digest != digestOf(s.from[v.Index], path) {
@@ -406,7 +444,7 @@ func digestOf(v value.Value, path string) (sum uint64) {
 	}
 	field, rest, _ := strings.Cut(path, ".")
 	for i, item := range v.Items() {
-		if v.Kind() != value.KindSet && keyOf(eval.Literal(v.Key(i))) == field && field != anyKey {
+		if v.Kind() != value.KindSet && partOf(v.Key(i)) == field && field != anyKey {
 			return digestOf(item, rest)
 		}
 	}

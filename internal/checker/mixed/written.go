@@ -6,7 +6,6 @@ import (
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
 )
 
 // This file says, from the deployed code alone, what each statement stores or sends, and where each leaf of that comes from.
@@ -148,7 +147,7 @@ func (t *tracer) byKeys(e *ir.Expr) (f influence) {
 	for i := range last - first + 1 {
 		key := value.Int(first + i)
 		unbind := p.bind(e.Binders[0].Names[0], known(key))
-		f = f.and(t.byKeys(e.Args[0]).under(keyOf(eval.Literal(key))))
+		f = f.and(t.byKeys(e.Args[0]).under(partOf(key)))
 		unbind()
 	}
 	return f
@@ -166,7 +165,7 @@ func (s provenance) at(path []value.Value) origin {
 		if key.IsNone() {
 			s = provenance{value: applied(ir.OpSet, "member", s.value), edits: s.edits.item()}
 		} else {
-			s = provenance{value: itemOf(s.value, key), edits: s.edits.at(keyOf(eval.Literal(key)))}
+			s = provenance{value: itemOf(s.value, key), edits: s.edits.at(partOf(key))}
 		}
 	}
 	return origin{s.value.digest, union(s.edits[""][asChoice])}
