@@ -66,8 +66,14 @@ func TestTheStoreWaivesWhatHasChangedSinceEachRelease(t *testing.T) {
 	for _, release := range judged {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			places, err := mixed.Waivable(storeOf(t, release), next)
+			old := storeOf(t, release)
+			places, err := mixed.Waivable(old, next)
 			must(t, err)
+			if release == judged[len(judged)-1] { // the earlier ones' properties refuse the way back
+				back, err := mixed.Waivable(next, old)
+				must(t, err)
+				maps.Copy(places, back)
+			}
 			for _, id := range slices.Sorted(maps.Keys(places)) {
 				if !slices.Contains(waived, id) {
 					t.Errorf("no waiver names %s: %s", id, places[id])
@@ -84,6 +90,17 @@ func TestEarlierStoresPassTheCheckOfAnUpgrade(t *testing.T) {
 				t.Errorf("the check gives %s", report.Result)
 			}
 		})
+	}
+}
+
+func TestTheWayBackToTheLastReleasePasses(t *testing.T) {
+	if !*upgrades {
+		t.Skip("it runs with -upgrades")
+	}
+	t.Parallel()
+	report, err := mixed.Check(t.Context(), store(t, today), storeOf(t, judged[len(judged)-1]), mixed.Options{Effort: *effort, Reverses: true})
+	if must(t, err); report.Verdict != explore.OK {
+		t.Errorf("the check gives %s", report.Result)
 	}
 }
 
