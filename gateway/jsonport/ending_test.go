@@ -167,7 +167,7 @@ func TestRequestsThatWaitInTheDesignShutOutNoOtherClient(t *testing.T) {
 		conns: map[int64]*conn{}}
 	p.pending = maxPending // all of which the node has read
 	const line = "7\n"
-	if used := p.accept(new(stream)).Received([]byte(line + line)); used != len(line) {
+	if used := p.accept(new(stream)).Received([]byte(line + line)); used != 2*len(line) {
 		t.Fatalf("%d requests of a new client were taken", used/len(line))
 	}
 	for range 2 * maxBeyond / perRequest {

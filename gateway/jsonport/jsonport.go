@@ -31,7 +31,9 @@ const (
 	maxOwed    = 1024     // requests of one connection that have no reply
 	maxPending = 32 << 20 // bytes of those of all connections
 	maxUnread  = 1 << 20
-	// Beyond maxPending, a connection may still have one request, which may be what the others wait for in the design.
+	// Beyond maxPending, a connection is still read until it has ownBeyond bytes of its own, since
+	// its next request may be what the others wait for in the design.
+	ownBeyond = 1 << 20
 	// About maxBeyond bytes of those are taken between two ticks.
 	maxBeyond = 1 << 20
 	// From busyPending on, a connection may have only busyOwed, so that deep pipelines make no long queue for others.
@@ -86,12 +88,13 @@ type conn struct {
 	line, seq   int64
 	lines       lineIndex
 	owed        map[int64]int // by sequence number, the size of each request that has no reply
+	pending     int           // the sum of those
 	known, gone bool
 	ending      bool          // no more of its lines are taken
 	since       time.Duration // its start or its end; while it is ending, its last progress
 	probe       probe
 	streamsTill time.Duration
-	soughtAt    time.Duration // when it was last not held up by its requests, or was probed for that
+	soughtAt    time.Duration // when it was last not paused, or was probed for that
 }
 
 type answer struct {
@@ -135,6 +138,7 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	}
 	size, owed := c.owed[seq]
 	delete(c.owed, seq)
+	c.pending -= size
 	p.pending -= size
 	if !owed && !c.gone && c.stream.Queued() >= dropUnread {
 		c.abandon("too many replies are unread")
@@ -176,9 +180,7 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 		c.ageProbe()
 		switch expired := now > c.since+linger; {
 		case c.gone && (expired || len(c.owed) == 0):
-			for _, size := range c.owed {
-				p.pending -= size
-			}
+			p.pending -= c.pending
 			delete(p.conns, c.id)
 		case c.gone:
 		case !c.known && expired:
@@ -200,7 +202,7 @@ func (p *Port) HeedUnread(unread func() int) { p.isBehind.Store(unread() >= port
 // isShutOut reports whether the port has no room for the connection's next request.
 func (c *conn) isShutOut() bool {
 	p := c.port
-	return p.isBehind.Load() || p.pending >= maxPending && (len(c.owed) > 0 || p.beyond >= maxBeyond)
+	return p.isBehind.Load() || p.pending >= maxPending && (c.pending >= ownBeyond || p.beyond >= maxBeyond)
 }
 
 // Shutdown implements port.Frontend.
@@ -378,6 +380,7 @@ func (c *conn) take(line []byte) {
 	if p.pending >= maxPending {
 		p.beyond += len(body) + perRequest
 	}
+	c.pending += len(body) + perRequest
 	p.pending += len(body) + perRequest
 	p.requests = append(p.requests, port.Request{Conn: c.id, Seq: c.seq, Body: body})
 }

@@ -40,11 +40,11 @@ func (p *Port) Awaits(conn int64) bool {
 	return c.Undelivered() == 0
 }
 
-// seekEnd finds out whether the client has gone, if its own requests have long kept the connection from being read.
-// A node that is only behind will come to the client's last lines, so those are not given up.
+// seekEnd finds out whether the client of a long paused connection has gone. Its closing may be all that can make room,
+// also in a node that is behind, unless the design has never heard of the connection.
 func (c *conn) seekEnd(now time.Duration) {
 	switch {
-	case len(c.owed) == 0 || !c.full() || c.port.isBehind.Load():
+	case c.seq == 0 || !c.full():
 		c.soughtAt = now
 	case now < c.soughtAt+linger/2:
 	case netio.IsBroken(c.stream):
