@@ -9,7 +9,7 @@ and the stored record had no `float` afterwards. `verify` passed, since the mode
 The tool and each host refuse the change unless a `forward` rule makes that variable. With such a rule, the tester's script gave the right record.
 
 **Not done.** To add the key instead would be a guess: stored data does not show whether a function was written as a record.
-A record inside a boxed value still gains nothing, as the manual says.
+A record inside a boxed value [still gains nothing](bug-a-boxed-record-gains-no-field.md).
 
 **Test.** `TestANewFieldIsRefusedWhereItWouldNotBeGained` in `compile/gogen`.
 

@@ -1,10 +1,17 @@
 package cluster
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"instep/internal/compile/build"
+	"instep/internal/selftest/known"
 )
 
 // killedDisk kills the purse's host, so that its log ends with steps, and gives a function that brings that disk back.
@@ -48,4 +55,26 @@ func TestAHostStartsOnADiskFromTwoUpgradesAgo(t *testing.T) {
 	_, err := Up(t.Context(), Options{Dir: p.Dir, Revive: true})
 	noError(t, err)
 	p.pay(0, "<<1000, {0, 1}, FALSE, 1>>")
+}
+
+func TestAnOldDiskIsRefusedThoughItsOwnBinaryWouldSettleIt(t *testing.T) {
+	p := newPurse(t)
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	bringBack := p.killedDisk()
+	p.pay(1, "<<2, {0, 1}, FALSE, 2>>")
+	bringBack()
+	// Like the binary of 262fd4c, this one accepts any loss when it settles a log.
+	node, script := filepath.Join(t.TempDir(), "node"), filepath.Join(t.TempDir(), "script")
+	noError(t, exec.Command("cp", p.Binary(), node).Run())
+	noError(t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\n[ \"$1\" = settle ] && touch '%s'\nexec '%s' \"$@\"\n", p.Consent(0), node), 0o600))
+	noError(t, exec.Command("install", script, p.Binary()).Run())
+
+	var wrong error
+	if _, err := Up(t.Context(), Options{Dir: p.Dir, Build: build.Options{Project: purseDesign(t, inCents), Unchecked: true}}); err == nil {
+		p.pay(0, "<<100, {0, 1}, FALSE, 1>>")
+		wrong = errors.New("the host serves without its second payment")
+	} else if !strings.Contains(err.Error(), "--revive") {
+		t.Fatalf("up said: %v", err)
+	}
+	known.Issue(t, "a-released-binary-settles-an-old-disk", wrong)
 }

@@ -51,6 +51,23 @@ func TestAFollowerThatIsBehindSeesEachStateThatLasted(t *testing.T) {
 	r.requireCulprit(got, 0, 300)
 }
 
+func TestAnInvariantThatIsFalseForOneStepIsNoPass(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	var wrong error
+	events := r.events(verify.Query{Node: 0, From: 1, Expr: "n"})
+	for _, value := range []int{300, 301, 302} {
+		if !slices.ContainsFunc(events, func(e verify.Event) bool { return e.Value == strconv.Itoa(value) }) {
+			t.Fatalf("n was never %d", value)
+		}
+		if r.run(keeperOf(r).alone(r), followingWith(between(0, value, value))).Result == verify.Pass {
+			wrong = fmt.Errorf("a run in which n was %d passed an invariant that forbids it", value)
+			break
+		}
+	}
+	known.Issue(t, "an-invariant-between-two-cuts-passes", wrong)
+}
+
 func TestTheEventThatBrokeAnInvariantIsNamed(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "long")

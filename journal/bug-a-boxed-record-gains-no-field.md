@@ -1,0 +1,14 @@
+# A migration gives no field to a record in a boxed value
+
+**Open. Found by** a reading of [a related fix](bug-a-keyed-record-gains-no-field.md) (by a model), and then shown on a real node.
+
+**How it showed.** A stored record had `@type: Any`, and the next design added `float` to it, with `fields.float = "1"`. The checked `upgrade` exited with 0, the node's replies lacked the field, and `verify` passed.
+Without the `@type`, the record gained it. The data is marked with the migration, so that never runs again.
+
+**Cause.** Migrations find records by their types, and a boxed value has none. The model converts by the same types, so its check fails only where a step or a property needs the field.
+
+**Why it is open.** Nothing was tried. To refuse `fields` beside every boxed variable would stop right migrations. The compiler could note which fields are ever boxed, as it notes those that become keys.
+
+**Until then,** make such a variable with `forward`. A value is boxed if its `@type` has `Any`, or if `build --explain` says so.
+
+**Test.** `TestANewFieldOfABoxedRecordIsRefused` in `compile/gogen` is expected to fail.
