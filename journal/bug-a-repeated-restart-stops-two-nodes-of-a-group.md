@@ -8,6 +8,6 @@
 
 **Fix.** Its report says so, and its nodes do not count as well, for `restart` or for `upgrade`.
 
-**What is left.** Two commands that start in the same instant, in different folders, can both see a whole group. Hosts take turns within one command: name several machines in it.
+Two commands that start in the same instant, in different folders, needed [another fix](bug-two-restarts-stop-two-nodes.md).
 
 **Test.** `TestAHostThatIsAboutToRestartIsNotWell`.

@@ -8,7 +8,7 @@
 
 **Test.** `TestAFollowerThatIsBehindSeesEachStateThatLasted` has the bound in time. Only the case itself has a recording large enough for the old floor.
 
-**Cost.** CPU time of `verify --workers 8` before and after this round's changes to it, on 25 s of the store in 24 groups on 5 hosts. The machine was heavily shared.
+**Cost.** CPU time of `verify --workers 8` before and after this fix and the others made with it, on 25 s of the store in 24 groups on 5 hosts. The machine was heavily shared.
 
 | Recording | Cuts for each group | CPU seconds |
 | --- | --- | --- |

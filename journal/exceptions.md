@@ -1,13 +1,13 @@
 # The manual's exceptions, and where its pages disagreed
 
-A model read the manual of 262fd4c against the brief, and listed 62 exceptions to the promises and 34 disagreements between pages.
+A model read the manual of 262fd4c against the project's goals, and listed 62 exceptions to the promises and 34 disagreements between pages.
 This entry has those that allowed a loss, a wrong answer or a false pass with default settings, and what became of each. The rest need a flag, or cost only time.
 
 ## Removed or narrowed
 
 | Exception | Now |
 | --- | --- |
-| After a reboot, an old disk passes in a design that does not arm its witness | [Refused](bug-an-old-disk-after-a-reboot-repeats-tickets.md), unless the whole cluster folder goes back. |
+| After a reboot, an old disk passes in a design that does not arm its witness | [Refused](bug-an-old-disk-after-a-reboot-repeats-tickets.md), unless a snapshot takes the whole disk back. |
 | A lost tail of any length passes; so do all disks put back to a clean stop | [Only if the receipts go back too](bug-an-old-disk-looks-like-a-power-cut.md). |
 | No test drops unflushed writes; a disk must leave each sector old or new | The audit cuts the power, and [garbled pages are mended](bug-a-torn-page-takes-acknowledged-writes.md). |
 | A key that `Written` lacks tears backups | [The write is undone and refused](bug-a-derived-key-tears-a-backup.md). |
@@ -35,7 +35,7 @@ These could be narrowed at a price, and nobody has built that.
 
 | Exception | What it would take |
 | --- | --- |
-| An invariant that fails only between two cuts is missed | Evaluating it after each event, and in each order of concurrent ones. |
+| [An invariant that fails only between two cuts is missed](bug-an-invariant-between-two-cuts-passes.md) | Evaluating it after each event, and in each order of concurrent ones. |
 | Steps on large values are compared with the design's text only within a budget | A replay whose steps cost the size of the state. The verdict counts the others. |
 | A value that changes in memory shows only when it is sent, sampled or checkpointed | Reading all of the state at each step. |
 | States are told apart by 64 bits, as in TLC | Keeping whole states. |
@@ -48,9 +48,9 @@ These could be narrowed at a price, and nobody has built that.
 Where the product changed, the stronger page won: old disks, gaps for a missing copy, the order of a pipeline after a redirect, errors in conditions, and reversals.
 Elsewhere the words were wrong, and were changed: what `load` checks, what a gap is, when damage is a failure, which writes get `OOM`, the bound on a log, a backup's pause, the checker's memory, and that steps on large values are only sampled.
 
-Four remain, between the brief and the product:
+Four remain, between the goals and the product:
 
 - There is a third verdict, `gaps`. Calling missing evidence a pass or a failure would be false.
 - `split` refuses added histories. It does not require that every history of the unsplit design stays possible.
 - A request to a node that is slow, and still answers others, can wait 30 s.
-- The speed and the size of the brief are not reached, as the README says.
+- The speed and the size that were asked for are not reached, as the README says.
