@@ -7,14 +7,15 @@ with `CASE c -> {} [] OTHER -> Nat`, the named set had the type of an empty one,
 **Cause.** The compiler keeps a test of membership beside a set that need not be built. A range had none, so it went to a Go function as a built set.
 A `with` dropped the test unless the whole value was infinite. The evaluator and the replay built a range whose bounds read a variable.
 
-**Fix.** A written range has a test, and the mark `vast`, which goes on to each tested set that is made from it or from an infinite set (`types/set.go`).
-A `with` of such a set stands for its text, with the variables as they were. The evaluator and the replay keep a named range's bounds.
+**Fix.** A written range has a test, and a `with` of a range keeps only its bounds, in the compiler, the evaluator and the replay.
+A tested set that is made from an infinite one, or from a constant range that is too large to build, is marked `vast` (`types/set.go`). A `with` of it stands for its text, with the variables as they were.
 A function on a constant range that is too large to build is treated as one on an infinite set.
 
 **What failed.** I first changed only the evaluator, and the test showed that the replay has a rule of its own for `with`.
+Then I marked whatever is made from any range. A new tester (a model) showed that `with (free = (1..n) \ used)` was then built at each use, in each round of a loop:
+a step of 0.4 s took 15 s. `TestASetThatIsMadeFromARangeIsBuiltOnce` holds that.
 
-**Left as it is.** A range in a record's field, or a filter of a range that `with` names, is built, as the manual says of all but tests.
-`verify` builds a choice of ranges that `with` names if it reads a variable, and reports a gap beyond its limit.
+**Left as it is.** A range in a record's field is built, as the manual says of all but tests. So is a set that `with` makes from a range whose bounds vary.
 
 **Test.** `TestANamedRangeIsNotBuilt` in `compile/gogen`.
 

@@ -1,6 +1,11 @@
 package gogen_test
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
 
 // A test of membership builds no range, however the range comes to it, and sees the bounds as they were when it was named.
 func TestANamedRangeIsNotBuilt(t *testing.T) {
@@ -28,4 +33,16 @@ func TestANamedRangeIsNotBuilt(t *testing.T) {
 Both(a, b, S) == a \in S /\ b \in S
 Allowed(k) == IF k > 0 THEN 1..k ELSE 1..100`
 	compileAndRun(t, module(definitions, "", "", archetypes...)).agree(t)
+}
+
+func TestASetThatIsMadeFromARangeIsBuiltOnce(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	writeFile(t, filepath.Join(dir, "T.tla"), module("", "", "",
+		`() variables n = 100, x = 0, y = 0; { l: with (free = (1..n) \cup {4321}) { n := n + 1; x := Cardinality(free); y := CHOOSE k \in free : k > x; }; }`))
+	emit(t, dir, filepath.Join(dir, "go"))
+	code := string(must(os.ReadFile(filepath.Join(dir, "go", "designs", "t", "steps.go"))))
+	if uses := strings.Count(code, "(4321)"); uses != 1 {
+		t.Errorf("the set is built %d times:\n%s", uses, code)
+	}
 }

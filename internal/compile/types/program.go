@@ -153,7 +153,7 @@ type Expr struct {
 
 	// test gives x \in this set without building it. It is nil if that is no better.
 	test func(x *Expr) *Expr
-	// vast marks a set that has a test, and may be too large to build although its text is short.
+	// vast marks a set that has a test, and is made from one that cannot be built.
 	vast bool
 	// apart marks a record that is not worth building, since its fields cannot fail and depend on no variable.
 	apart bool

@@ -47,8 +47,14 @@ func (c *checker) interval(lo, hi *Expr) *Expr {
 		return built
 	}
 	set := c.tested(built, true, func(x *Expr) *Expr { return c.member(x, built) })
-	set.vast = true
+	set.vast = isHuge(built)
 	return set
+}
+
+// isHuge reports whether a set is a constant range that is too large to build.
+func isHuge(set *Expr) bool {
+	lo, hi, ok := set.Bounds()
+	return ok && lo <= hi && uint64(hi-lo) >= data.MaxMembers
 }
 
 // domain is DOMAIN f.
@@ -279,13 +285,9 @@ func (c *checker) comprehension(e *ir.Expr, sc *scope) *Expr {
 		set := c.domainOf(e.Binders, sc)
 		body := func(x *Expr) *Expr { return c.expr(e.Args[0], c.bindKey(e.Binders, sc, x)) }
 		if e.Op == ir.OpFilter {
-			kept := c.filter(set, e.Binders[0].Names[0].Name, body)
-			if set.Op == ir.OpRange {
-				return kept // it is named to be gone through, and so is computed once
-			}
-			return madeFrom(kept, set)
+			return madeFrom(c.filter(set, e.Binders[0].Names[0].Name, body), set)
 		}
-		if lo, hi, ok := set.Bounds(); ok && lo <= hi && uint64(hi-lo) >= data.MaxMembers {
+		if isHuge(set) {
 			return c.fail("a function's domain is too large to build") // so a name for it is applied by its text
 		}
 		return c.each(e.Op, set, e.Binders[0].Names[0].Name, body)

@@ -103,6 +103,11 @@ func (c *checker) letStmt(name *ir.Bound, value *ir.Expr, sc *scope) ([]*Stmt, *
 		lets = append(lets, c.one(Stmt{Kind: Let, Local: b.local})...)
 		return b
 	}
+	if value.Op == ir.OpRange { // only its bounds are kept
+		lo, hi, between := ir.NameBounds(value)
+		inner := sc.bind(lo, pin(name.Name+"From", value.Args[0])).bind(hi, pin(name.Name+"To", value.Args[1]))
+		return lets, sc.bind(name, &binding{source: between, scope: inner})
+	}
 	now := &moment{vars: map[*ir.Var]*binding{}}
 	now.home = &scope{moment: now}
 	for _, v := range ir.Mentions(value) {

@@ -168,7 +168,7 @@ func (c Compiler) let(name *ir.Bound, e *ir.Expr, rest func(Compiler) cont) cont
 	if t := c.traits(e); t&changeful == 0 || t&(changeful&^bound) == 0 && (t&infinite != 0 || e.Op == ir.OpBound) {
 		return rest(c.WithArgument(name, e, c, nil))
 	} else if e.Op == ir.OpRange {
-		lo, hi, between := NameBounds(e)
+		lo, hi, between := ir.NameBounds(e)
 		return c.let(lo, e.Args[0], func(c Compiler) cont {
 			return c.let(hi, e.Args[1], func(c Compiler) cont { return rest(c.WithArgument(name, between, c, nil)) })
 		})
@@ -180,15 +180,6 @@ func (c Compiler) let(name *ir.Bound, e *ir.Expr, rest func(Compiler) cont) cont
 		use = Code{Slot: &b.Value}
 	}
 	return c.m.fill(b, k, rest(c.With(name, use)))
-}
-
-// NameBounds gives names for the bounds of a range, and the range between those names.
-// A `with` keeps only the bounds, so that a test of membership builds nothing.
-func NameBounds(e *ir.Expr) (lo, hi *ir.Bound, between *ir.Expr) {
-	lo, hi = &ir.Bound{Name: "lo", Pos: e.Pos}, &ir.Bound{Name: "hi", Pos: e.Pos}
-	return lo, hi, &ir.Expr{Op: ir.OpRange, Pos: e.Pos, Args: []*ir.Expr{
-		{Op: ir.OpBound, Pos: e.Args[0].Pos, Bound: lo}, {Op: ir.OpBound, Pos: e.Args[1].Pos, Bound: hi},
-	}}
 }
 
 // block compiles a list of statements.

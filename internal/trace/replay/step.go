@@ -253,7 +253,7 @@ func (g *emitter) let(c eval.Compiler, name *ir.Bound, e *ir.Expr, rest func(*em
 		rest(g, c.WithArgument(name, e, c, nil))
 		return
 	} else if e.Op == ir.OpRange {
-		lo, hi, between := eval.NameBounds(e)
+		lo, hi, between := ir.NameBounds(e)
 		g.let(c, lo, e.Args[0], func(g *emitter, c eval.Compiler) {
 			g.let(c, hi, e.Args[1], func(g *emitter, c eval.Compiler) { rest(g, c.WithArgument(name, between, c, nil)) })
 		})
