@@ -9,8 +9,10 @@ and the stored record had no `float` afterwards. `verify` passed, since the mode
 The tool and each host refuse the change unless a `forward` rule makes that variable. With such a rule, the tester's script gave the right record.
 
 **Not done.** To add the key instead would be a guess: stored data does not show whether a function was written as a record.
-A record inside a boxed value [still gains nothing](bug-a-boxed-record-gains-no-field.md).
+
+**What failed.** My first rule asked only whether the target type had the field anywhere. A new tester (a model) put a plain record beside the keyed one, and it passed.
+I had also left boxed records, since the manual said that they gain nothing, but a reading of the manual showed the same wrong reply there. The names now follow each conversion part by part, into boxes too.
 
 **Test.** `TestANewFieldIsRefusedWhereItWouldNotBeGained` in `compile/gogen`.
 
-**Cost.** A new refusal. Two variables whose functions have the same layout count alike.
+**Cost.** A new refusal. Two variables whose functions have the same layout count alike, and so do all boxes: a boxed variable needs a rule if a record with the field is boxed anywhere.

@@ -167,14 +167,14 @@ func (r Route) requireFieldsLast() error {
 	return nil
 }
 
-// requireFieldsGained refuses a new field of stored records that are held as functions, unless a rule makes their variable.
+// requireFieldsGained refuses a new field of stored records that are held as functions or boxes, unless a rule makes their variable.
 func (r Route) requireFieldsGained() error {
 	added := FieldsBetween(r.start, r.end)
 	for _, role := range r.end.Roles {
 		for _, v := range role.Vars {
 			for _, field := range v.Keyed {
 				if added[field] != nil && r.start.Stores(v.Name) && !r.Makes(v.Name) {
-					return fmt.Errorf("fields.%s would not reach the records in %s, which are held as functions, as when a step assigns to one by a computed name; "+
+					return fmt.Errorf("fields.%s would not reach the records in %s, which are boxed, or which a step assigns to by a computed name; "+
 						"give the migration forward.%[2]s and back.%[2]s", field, v.Name)
 				}
 			}

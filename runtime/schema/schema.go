@@ -131,7 +131,7 @@ type Var struct {
 	Durable bool   `json:"durable,omitempty"` // or lazy
 	// ByCourier says that it is a function on the ids of the couriers; see Couriers.
 	ByCourier bool `json:"by_courier,omitempty"`
-	// Keyed lists the fields of migrations that its records have where Type shows only a function. They cannot be gained.
+	// Keyed lists the fields of migrations that its records have where Type shows only a function or a box. They cannot be gained.
 	Keyed []string `json:"keyed,omitempty"`
 }
 

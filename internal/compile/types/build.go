@@ -176,7 +176,7 @@ func (c *checker) convert(e *Expr, t *Type) *Expr {
 	case t.Kind != Boxed && t.Kind != Optional && (from.Kind == Unset || !meets(from.present(), t)):
 		return c.convert(c.mismatch("an operation on "+t.String(), from), t)
 	}
-	c.noteKeyed(e.Type, t)
+	c.noteConversion(e.Type, t)
 	return &Expr{Op: OpConvert, Pos: e.Pos, Type: t, Args: []*Expr{e}, Arguments: e.Arguments}
 }
 

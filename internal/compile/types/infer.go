@@ -85,7 +85,7 @@ func (c *checker) forget() {
 	c.errs = nil
 	c.Notes = nil
 	c.Doomed = nil
-	c.keyed = map[keyedField]bool{}
+	c.nameless = map[string]*nameless{}
 	c.functions = map[signatureKey]*Function{}
 	c.constants = map[*ir.Def]*Expr{}
 }

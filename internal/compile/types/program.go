@@ -20,7 +20,7 @@ type Program struct {
 	// Doomed lists the assignments that can only fail. The model may pass over those, and a node cannot.
 	Doomed diag.List
 
-	keyed map[keyedField]bool
+	nameless map[string]*nameless // by layout
 }
 
 // Role is one kind of node.
