@@ -1,4 +1,4 @@
-# A migration gives no field to a record in a boxed value
+# A migration gave no field to a record in a boxed value
 
 **Open. Found by** a reading of [a related fix](bug-a-keyed-record-gains-no-field.md) (by a model), and then shown on a real node.
 
@@ -7,8 +7,8 @@ Without the `@type`, the record gained it. The data is marked with the migration
 
 **Cause.** Migrations find records by their types, and a boxed value has none. The model converts by the same types, so its check fails only where a step or a property needs the field.
 
-**Why it is open.** Nothing was tried. To refuse `fields` beside every boxed variable would stop right migrations. The compiler could note which fields are ever boxed, as it notes those that become keys.
+**Fix.** The compiler notes which fields are ever boxed, as it notes [those that become keys](bug-a-keyed-record-gains-no-field.md), and the change is refused unless a rule makes each boxed stored variable.
 
-**Until then,** make such a variable with `forward`. A value is boxed if its `@type` has `Any`, or if `build --explain` says so.
+**Cost.** All boxes count alike, so a record that is boxed only in a reply also asks for that rule. `forward.X = "old.X"` says that `X` needs no change.
 
-**Test.** `TestANewFieldOfABoxedRecordIsRefused` in `compile/gogen` is expected to fail.
+**Test.** `TestANewFieldOfABoxedRecordIsRefused` in `compile/gogen`.

@@ -1,12 +1,10 @@
 package gogen_test
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -31,6 +29,7 @@ func TestANewFieldIsRefusedWhereItWouldNotBeGained(t *testing.T) {
 		{`R`, `till[k] := 1`, "", true},
 		{`<<R>>`, `till[1][k] := 1`, "", true},
 		{`[own |-> R, float |-> 2]`, `till.own[k] := 1`, "", true},
+		{`LET t == [own |-> R, n |-> Len(<<1>> \o <<2>>), start |-> [float |-> 2]] IN <<t, t>>[1]`, `till.own[k] := 1`, "", true},
 		{`R`, `till[k] := 1`, `forward.till = 'old.till @@ [float |-> 1]'`, false},
 		{`R`, `till.cash := 1; x := till[k]`, "", false},
 	} {
@@ -47,9 +46,7 @@ func TestANewFieldOfABoxedRecordIsRefused(t *testing.T) {
 	t.Parallel()
 	old := tillSchema(t, "[cash |-> 0]", "@type: Any;", "till.cash := 1", "")
 	now := tillSchema(t, "[cash |-> 0, float |-> 1]", "@type: Any;", "till.cash := 1", gainsFloat)
-	var wrong error
 	if must(schema.RouteBetween(old, now)).RequireWhole() == nil {
-		wrong = errors.New("the migration is accepted, and gives the stored record no field")
+		t.Error("the migration is accepted, and gives the stored record no field")
 	}
-	known.Issue(t, "a-boxed-record-gains-no-field", wrong)
 }
