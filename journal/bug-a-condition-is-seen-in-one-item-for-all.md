@@ -19,5 +19,6 @@ If the edit decides that write, or picks that scalar, then both steps must take 
 - Counting what is seen after a jump, in any pair of labels that the edit sets apart. Later pairs no longer fit the variables, so an item differed that cannot, and a change passed. Only the steps on the edit's own way now count, against the step that it avoids. `TestEachLeafOfAStepThatAnEditLeadsToMustDiffer` shows it.
 
 **Cost.** A harmless edit that picks between two values with an equal item, spelt differently, needs a waiver. Ids are as before.
+The test of `OnceBytes` took 455 s of processor time in place of 316 s, and 297 s once some lookups were spared; the machine was shared.
 
 **Bounds.** An item that no tried state has is not asked for, and one state in which an item differs stands for all. Items are compared step by step, so one that the other version makes equal only in a later step counts as seen.

@@ -153,8 +153,13 @@ type passages map[route][]uint64
 
 // differ reports whether both steps have come to a station, and with different values.
 func (p passages) differ(other passages, key route) bool {
-	both := min(len(p[key]), len(other[key]))
-	return !slices.Equal(p[key][:both], other[key][:both])
+	own := p[key]
+	if own == nil {
+		return false
+	}
+	others := other[key]
+	both := min(len(own), len(others))
+	return !slices.Equal(own[:both], others[:both])
 }
 
 // isEachSeen notes which evaluations of a station differ in two steps, and reports whether by now each has.

@@ -331,11 +331,11 @@ func (w *witness) weigh(number int, m move, now, without, old *successors) {
 		w.weighLeaves(number, m.self, now, without)
 		w.weighLeaves(number, m.self, without, now)
 		for _, t := range w.wanted(number) {
-			if t.station.demand == differsThere {
+			if t.station.demand == differsThere || t.station.demand.isOfGauge() || !w.differIn(t, now, without) {
 				continue
 			}
 			isElsewhere := t.station != station{} && old.passed[t.station.key] == nil // for another edit
-			if !t.station.demand.isOfGauge() && w.differIn(t, now, without) && (isElsewhere || w.differIn(t, now, old)) {
+			if isElsewhere || w.differIn(t, now, old) {
 				if c := (claim{w.edits[number], t}); t.station.demand != differsForEach || w.isEachSeen(c, now.passed, without.passed) {
 					w.report(c)
 				}
