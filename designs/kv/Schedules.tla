@@ -171,7 +171,7 @@ TidyTour == Tidy \cup {"EndTour"}
 TourHangUps == Head(plot).hangUps
 TourSweeps == Head(plot).sweeps
 (* Where a timer may fire during a flush, the unsplit model must be able to dawdle as long. *)
-Dawdling == {"start", "Stand", "Lead", "Forget", "Obey", "Close", "Collect", "Broken", "EndTour"}
+Dawdling == {"start", "Stand", "Forget", "Obey", "Close", "Collect", "Broken", "EndTour"}
 
 (*********************************** Goals ***********************************)
 

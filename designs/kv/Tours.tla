@@ -49,6 +49,7 @@ IdTours == {
     Tour(<<>>, <<Retrying(Asking(<<"set once", "reuse", "once", "once", "once">>))>>),
     Tour(<<Asking(<<"once", "once">>)>>, <<Retrying(Pressed(OneBeat))>>),
     Tour(<<Asking(<<"once">>)>>, <<Retrying(Pressed(Asking(<<"retry", "once">>)))>>),
+    Tour(<<Asking(<<"once", "once", "once">>)>>, <<Asking(<<"incr", "late stray">>)>>),
     Tour(<<>>, <<Piping(<<"incr", "stray pay">>)>>),
     Tour(<<>>, <<[after |-> << <<"read">>, <<>> >>] @@ AskingBoth(<<"pay">>, <<"stray pay">>)>>)}
 
@@ -57,7 +58,7 @@ RestoreTours == {Tour(<<>>, <<Asking(kinds)>>) : kinds \in {
     <<"claim", "set", "set once", "state", "hold", "page", "finish", "late once", "page">>,
     <<"set", "late once", "claim">>,
     <<"claim", "large load", "large load", "stray pay", "finish", "stray pay", "late stray">>,
-    <<"pay", "del", "claim", "finish">>}}
+    <<"pay", "del", "claim", "finish", "next stray">>}}
 
 BackupTours == {
     Tour(<<Asking(<<"fill">>)>>, <<[sweeps |-> 1] @@ Asking(<<"each op">>)>>),
@@ -65,7 +66,9 @@ BackupTours == {
     Tour(<<>>, <<Asking(<<"release">>), Piping(<<"hold", "hold", "get">>)>>),
     Tour(<<>>, <<[pipeline |-> 2] @@ AskingBoth(<<"hold", "page">>, <<"release">>)>>),
     Tour(<<>>, <<[hangUps |-> TRUE] @@ Asking(<<"page">>)>>),
-    Tour(<<>>, <<Piping(<<"hold", "large", "set">>)>>)}
+    Tour(<<>>, <<Piping(<<"hold", "release", "release">>)>>),
+    Tour(<<>>, <<Piping(<<"hold", "large", "set">>)>>),
+    Tour(<<Piping(<<"hold", "large", "large", "set">>)>>, <<>>)}
 
 PipelineTours == {Tour(<<>>, stops) : stops \in {
     <<Piping(<<"set", "set", "incr">>)>>,
@@ -74,12 +77,16 @@ PipelineTours == {Tour(<<>>, stops) : stops \in {
     <<Piping(<<"large", "get">>), Piping(<<"incr", "get">>)>>,
     <<Patiently([hangUps |-> TRUE] @@ Asking(<<"get">>))>>,
     <<Patiently(Piping(<<"get", "incr", "get">>))>>,
+    <<Patiently(Piping(<<"large", "incr">>))>>,
+    <<Safely(OneBeat), Patiently(OneBeat)>>,
     <<Pressed(Piping(<<"get", "incr">>))>>,
     <<Pressed(Patiently(Piping(<<"del", "incr", "del">>)))>>}}
 
 Limiting(level) == Ordering(<<OrderTo(1, "limit", level)>>)
 LevelTours == {
     Tour(<<>>, <<Asking(<<"del once">>), Limiting(0), Asking(<<"del", "retry", "unknown">>), Limiting(1), Asking(<<"del">>)>>),
+    Tour(<<>>, <<[asks |-> << <<"large">>, <<>> >>] @@ Limiting(0)>>),
+    Tour(<<Asking(<<"once", "once">>), Pressed(OneBeat)>>, <<Patiently(Limiting(0))>>),
     Tour(<<>>, <<Limiting(0), Piping(<<"get", "incr">>)>>)}
 
 LoneTours == IdTours \cup RestoreTours \cup BackupTours \cup PipelineTours \cup LevelTours
@@ -93,6 +100,18 @@ FailoverTours == {TourOfAll(first, <<Suspecting>>) : first \in {
     <<TourStop([elections |-> 1]), Electing(1)>>,
     <<Asking(<<"incr">>)>>,
     <<Ordering(<<OrderTo(3, "drain", 0)>>)>>}}
+
+(* Node 1 owes a reply when it is deposed. *)
+Indebted == <<[apart |-> {1}, asked |-> 1] @@ Asking(<<"incr">>), Parted({1}, Electing(2))>>
+Returning == Unheard({1, 2}, OneBeat)
+Hurried(stop) == [stop EXCEPT !.calm = FALSE]
+
+(* Node 1 gets its successor's entry before that is committed. A bid arrives in a later term. *)
+SuccessionTours == {
+    Tour(<<Indebted[1], Hurried(Indebted[2])>>, <<Exposing(1, Patiently(Returning))>>),
+    TourOfAll(<<TourStop([apart |-> {2}, suspects |-> {1}, runs |-> {2}]),
+                [apart |-> {2}, runs |-> {2}] @@ Hurried(Ordering(<<OrderTo(1, "move", 3)>>)),
+                TourStop([apart |-> {1}, runs |-> {2}])>>, <<>>)}
 
 BeatOfAll == Parted({}, OneBeat)
 Sparing == TourStop([spares |-> {3}])
@@ -111,18 +130,35 @@ LeaderTours == {
 ReadTours == {
     Tour(<<Asking(<<"get">>)>>, <<[suspects |-> {2}] @@ Asking(<<"get">>)>>),
     Tour(<<>>, <<[overlaps |-> 1, apart |-> {1}, asked |-> 1, exposed |-> {1}] @@ Piping(<<"get", "get">>)>>),
+    Tour(<<Asking(<<"get">>), Patiently([apart |-> {1}, asked |-> 1, suspects |-> {2}] @@ Piping(<<"incr", "late stray">>))>>, <<>>),
     Tour(<<[pipeline |-> 2] @@ AskingBoth(<<"incr", "get">>, <<"get">>)>>, <<>>)}
 
-GroupTours == FailoverTours \cup LeaderTours \cup ReadTours
+GroupTours == FailoverTours \cup SuccessionTours \cup LeaderTours \cup ReadTours
 
 (* In a group of two, every majority has the leader. So "outcome unknown" shows a write that only a crash can undo. *)
 Alone(stop) == Parted({2}, stop)
 Rested == <<OneBeat, OneBeat, [rests |-> 1] @@ OneBeat>>
 Moving == OrderTo(1, "move", 2)
-PairTours == {
+Resigning == TourStop([elections |-> 1])
+
+(* Requests wait in the port while node 1 is elected, and so come as one batch. *)
+Batching(stop) == [asked |-> 1, runs |-> {1}, elections |-> 1, exposed |-> {1}] @@ stop
+GetAhead(first) == [pipeline |-> 2] @@ AskingBoth(<<first>>, <<"get", "incr">>)
+BatchTours ==
+    {Prepared(<<>>, <<Batching(Piping(<<"get", "get", "set">>))>>),
+     Tour(<<Asking(<<"once", "once", "once">>), Resigning, Batching(Piping(<<"once", "incr">>))>>, <<>>),
+     Tour(<<Asking(<<"large">>), Resigning, Batching(Piping(<<"get", "incr">>))>>, <<>>)}
+    \cup {Prepared(<<Batching(stop)>>, <<>>) : stop \in {
+        Piping(<<"get", "get", "get", "set">>), Piping(<<"set", "get", "incr">>), Piping(<<"hold", "get", "incr">>),
+        GetAhead("incr"), GetAhead("large")}}
+
+PairTours == BatchTours \cup {
     Tour(<<>>, <<[missing |-> {2}] @@ Alone(Patiently(Asking(<<"incr">>)))>>),
     Tour(<<>>, <<Asking(<<"two keys", "get">>)>>),
-    Prepared(<<>>, <<[asked |-> 1, runs |-> {1}, elections |-> 1, exposed |-> {1}] @@ Piping(<<"get", "get", "set">>)>>),
+    Tour(<<Asking(<<"once", "once", "once">>), Pressed(Pausing), OneBeat>>, <<OneBeat>>),
+    Tour(<<Alone(Asking(<<"incr">>)), [beats |-> 2] @@ Draining>>, <<>>),
+    Tour(<<[orders |-> <<Moving>>] @@ Piping(<<"incr", "get">>)>>, <<>>),
+    Tour(<<Resigning>>, <<Ordering(<<Moving>>)>>),
     Tour(<<[beats |-> 2] @@ Asking(<<"incr">>)>>, <<>>),
     Tour(<<Alone(Asking(<<"incr">>)), Alone(AskingBoth(<<>>, <<"incr">>)), Alone(OneBeat), OneBeat>>, <<>>),
     Tour(<<Pressed(Pausing), OneBeat, Alone(OneBeat), Alone(OneBeat)>>, <<>>),
@@ -131,7 +167,7 @@ PairTours == {
     Tour(Rested, <<Asking(<<"get">>)>>),
     Tour(Rested, <<Draining>>),
     Tour(Rested, <<Ordering(<<Moving, Moving>>)>>),
-    Tour(<<>>, <<Ordering(<<OrderTo(2, "move", 1), OrderTo(1, "no such order", 0)>>)>>),
+    Tour(<<>>, <<Ordering(<<OrderTo(2, "move", 1), OrderTo(1, "no such order", 2)>>)>>),
     Tour(<<Asking(<<"fill">>), [sweeps |-> 1] @@ Ordering(<<Moving>>)>>, <<>>),
     Tour(<<Asking(<<"fill">>), Ordering(<<OrderTo(1, "sick", 1)>>), [sweeps |-> 1] @@ Ordering(<<Moving>>)>>, <<>>)}
 
@@ -146,11 +182,9 @@ OutdatedTours == {TourOfAll(<<Sparing>>, <<
 (* Node 3 has missed entries that are gone. The snapshot meets writes, a lack of room, or the loss of its sender. *)
 LeftBehind == <<Asking(<<"incr">>), OneBeat, Asking(<<"incr">>)>>
 Reaching == Unheard({3}, Parted({2}, OneBeat))
-Begun == [calm |-> FALSE] @@ Reaching
-(* Node 1 owes a reply when it is deposed, and then falls behind. *)
-Indebted == <<[apart |-> {1}, asked |-> 1] @@ Asking(<<"incr">>), Parted({1}, Electing(2))>>
+Begun == Hurried(Reaching)
+(* Node 1 falls behind once it is deposed. *)
 GoingOn == <<Parted({1}, OneBeat), Parted({1}, AskingBoth(<<>>, <<"set", "set">>))>>
-Returning == Unheard({1, 2}, OneBeat)
 SnapshotTours == {
     Tour(LeftBehind \o <<Begun, Asking(<<"each op", "add">>)>>, <<Exposing(3, Parted({2}, Pausing))>>),
     Tour(LeftBehind \o <<Begun, Asking(<<"mset", "incr", "del", "text">>), Parted({2}, Pausing)>>, <<>>),
@@ -161,6 +195,10 @@ SnapshotTours == {
     Tour(LeftBehind \o <<Begun>>, <<Exposing(3, [apart |-> {1}, beats |-> 1] @@ Electing(2))>>),
     Tour(Indebted \o GoingOn, <<Exposing(1, Returning)>>),
     Tour(Indebted \o <<Returning>> \o GoingOn, <<Exposing(1, Returning)>>),
+    Tour(LeftBehind \o <<Begun, Asking(<<"large", "incr">>)>>, <<>>),
+    Tour(<<TourStop([runs |-> {2}, elections |-> 1, beats |-> 1])>> \o LeftBehind
+         \o <<Hurried(Parted({2}, OneBeat)), Parted({1}, Pausing)>>, <<>>),
+    TourOfAll(<<Ordering(<<Moving>>), OneBeat>>, <<>>),
     Tour(<<Pressed(Pausing)>>, <<Asking(<<"incr">>)>>)}
 
 (* The term that the i-th `trust` gives, if it knows of the order `parent`. *)
@@ -174,6 +212,12 @@ TrustTours == {
     Prepared(<<Trusting(<<1, 2>>, 1, 0)>>, <<Exposing(3, Parted({}, Electing(1)))>>),
     Prepared(Founded \o <<Parted({2}, OneBeat), Ordering(<<OrderTo(1, "move", 3)>>)>>, <<>>),
     Prepared(Founded \o <<Unheard({3}, Parted({}, Asking(<<"get">>)))>>, <<>>),
+    Prepared(<<Trusting(<<1, 3>>, 1, 0), Parted({}, Electing(1))>>, <<>>),
+    Prepared(<<Trusting(<<1, 2>>, 2, 1), Electing(1)>>, <<>>),
+    Prepared(Founded \o <<Parted({2}, OneBeat), Parted({2}, Draining), Parted({2}, OneBeat)>>, <<>>),
+    Prepared(Founded \o <<Reaching, Resigning, Electing(1), Unheard({3}, BeatOfAll), BeatOfAll>>, <<>>),
+    Prepared(Founded \o <<Parted({1}, Trusting(<<2, 3>>, 2, 0)), Unheard({3}, Parted({1}, Electing(2))), Unheard({1}, OneBeat)>>, <<>>),
+    Prepared(Founded \o <<Unheard({3}, BeatOfAll), BeatOfAll, TourStop([fails |-> {2}]), OneBeat, Asking(<<"incr">>), Parted({}, Pausing)>>, <<>>),
     Prepared(Founded, <<[asks |-> << <<"incr">>, <<>> >>] @@ Trusting(<<2>>, 2, 0)>>),
     Prepared(Founded \o <<Asking(<<"incr", "incr">>), TourStop([apart |-> {1}, fails |-> {2}]), Parted({1}, Trusting(<<2, 3>>, 2, 1)),
                           Unheard({2, 3}, Parted({1}, Electing(2))), Parted({1}, Asking(<<"set">>))>>,

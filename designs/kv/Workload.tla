@@ -147,6 +147,7 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "long"   -> {Request("set", <<"k", Padding(6)>>)}
          [] kind = "large load" -> {Request("restore", <<"load", "a", "0", "k", mark \o Large>>)}
          [] kind = "late stray" -> {[Request("del", <<"k", "far">>) EXCEPT !.id = mark, !.ticket = 9]}
+         [] kind = "next stray" -> {[Request("del", <<"k", "far">>) EXCEPT !.id = mark, !.ticket = 2]}
          [] kind = "two keys" -> Each({"del", "no such op"}, {<<"k", "{k}b">>, <<"k", "b">>})
          [] kind = "hold"   -> {Request("backupHold", <<"">>)}
          [] kind = "release" -> {Request("backupRelease", <<"">>)}

@@ -8,15 +8,16 @@ func isFalse(e *ir.Expr) bool { return e.Op == ir.OpBool && e.Int == 0 }
 
 func failsAssertion(e *ir.Expr) bool { return e.Op == ir.OpAssert && isFalse(e.Args[0]) }
 
+// AlwaysBlocks reports whether s is `await FALSE`.
+func AlwaysBlocks(s ir.Stmt) bool {
+	await, ok := s.(*ir.Await)
+	return ok && isFalse(await.Cond)
+}
+
 // neverPasses reports whether s is `await FALSE` or `assert FALSE`.
 func neverPasses(s ir.Stmt) bool {
-	switch s := s.(type) {
-	case *ir.Await:
-		return isFalse(s.Cond)
-	case *ir.Assert:
-		return isFalse(s.Cond) || failsAssertion(s.Cond)
-	}
-	return false
+	assert, ok := s.(*ir.Assert)
+	return AlwaysBlocks(s) || ok && (isFalse(assert.Cond) || failsAssertion(assert.Cond))
 }
 
 // idleBranches finds the branches of ifs on which step changes no variable,

@@ -1,6 +1,9 @@
 package coverage
 
 import (
+	"cmp"
+	"slices"
+
 	"instep/internal/checker/compiled"
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
@@ -18,9 +21,19 @@ type outcome struct {
 	holds bool
 	// isConstant says that the constants give it that value. Otherwise a run has to.
 	isConstant bool
+	// isAnywhere says that the condition had the value, whether or not that decided anything.
+	isAnywhere bool
+}
+
+func (o outcome) anywhere() event {
+	o.isAnywhere = true
+	return event{outcome: o}
 }
 
 func outcomeOf(e *ir.Expr, holds bool) outcome {
+	if e.Op == ir.OpRecall {
+		e = e.Args[0]
+	}
 	return outcome{pos: compiled.Canonical(e.Pos), op: e.Op, path: pathOf(e), holds: holds}
 }
 
@@ -55,37 +68,6 @@ func isCondition(e *ir.Expr) bool {
 	return joinsConditions(e) && e.Op != ir.OpFilter && e.Op != ir.OpChoose
 }
 
-// watcher puts probes on both outcomes of each condition that a Rewriter gives it.
-type watcher struct {
-	*Probes
-	constants constants
-	watched   map[*ir.Expr]bool
-}
-
-func (w watcher) expr(e *ir.Expr) *ir.Expr {
-	if joinsConditions(e) {
-		for i, arg := range e.Args {
-			if !w.watched[arg] && !w.constants.program.IsConstant(arg) {
-				e.Args[i] = w.watch(arg)
-			}
-		}
-	}
-	// The parts of e have their probes, which hide their form.
-	if isCondition(e) || e.Op == ir.OpLet && w.watched[e.Args[0]] || e.Op == ir.OpCall && w.watched[e.Def.Body] {
-		return w.watch(e)
-	}
-	return e
-}
-
-func (w watcher) watch(e *ir.Expr) *ir.Expr {
-	arm := func(holds bool, literal int64) *ir.Expr {
-		return compiled.Probed(w.probe(ir.OpProbe, event{outcome: outcomeOf(e, holds)}), &ir.Expr{Op: ir.OpBool, Int: literal})
-	}
-	watched := &ir.Expr{Op: ir.OpIf, Pos: e.Pos, Args: []*ir.Expr{e, arm(true, 1), arm(false, 0)}}
-	w.watched[watched] = true
-	return watched
-}
-
 // demand is what must have been seen of an expression.
 type demand uint8
 
@@ -114,28 +96,34 @@ type tracer struct {
 	*ways
 	at       ir.Stmt
 	behind   []ir.Stmt // what the demanded outcome leads to
+	blocks   bool      // that outcome only blocks the step, or leaves it idle
+	whole    *ir.Expr  // the condition of which the expression at hand is an operand, at any depth
 	followed map[demanded]bool
 }
 
-// traceStmt demands both outcomes of what s evaluates, but for one that only blocks the step or leaves it idle. s is in body.
+// traceStmt demands both outcomes of what s evaluates. s is in body.
 func (w *ways) traceStmt(s ir.Stmt, body []ir.Stmt) {
-	trace := func(d demand, behind []ir.Stmt) {
-		t := tracer{w, s, behind, map[demanded]bool{}}
+	trace := func(d demand, behind []ir.Stmt, blocks bool) {
+		t := tracer{ways: w, at: s, behind: behind, blocks: blocks, followed: map[demanded]bool{}}
 		t.followAll(ir.Operands(s), d)
 	}
 	switch s := s.(type) {
 	case *ir.Let: // its uses say what to demand
 	case *ir.Await:
-		trace(isTrue, body)
+		trace(isTrue, body, false)
+		trace(isFalse, body, true)
 	case *ir.If:
 		for i, branch := range [][]ir.Stmt{s.Then, s.Else} {
-			if w.acts[compiled.Branch{Pos: s.Pos, Kind: compiled.If, Index: i}] {
-				trace(demandOf(i == 0), branch)
+			if acts, entered := w.acts[compiled.Branch{Pos: s.Pos, Kind: compiled.If, Index: i}]; acts {
+				trace(demandOf(i == 0), branch, false)
+			} else if entered || slices.ContainsFunc(branch, compiled.AlwaysBlocks) {
+				trace(demandOf(i == 0), []ir.Stmt{s}, true)
 			}
 		}
 	default:
-		trace(anyValue, []ir.Stmt{s})
+		trace(anyValue, []ir.Stmt{s}, false)
 	}
+	w.requireSizes(s, body)
 }
 
 func (t tracer) followAll(exprs []*ir.Expr, d demand) {
@@ -145,7 +133,7 @@ func (t tracer) followAll(exprs []*ir.Expr, d demand) {
 }
 
 func (t tracer) follow(e *ir.Expr, d demand) {
-	if !t.isCompiled[e] || t.followed[demanded{e, d}] {
+	if !t.isCompiled[e] || t.followed[demanded{e, d}] || t.blocks && t.isBeyondSplits(e) {
 		return
 	}
 	t.followed[demanded{e, d}] = true
@@ -165,12 +153,27 @@ func (t tracer) require(e *ir.Expr, holds bool) bool {
 	if !written || isConfine || !t.probed[ev] || t.happened[ev] {
 		return true
 	}
+	hasCome := t.happened[ev.outcome.anywhere()]
+	// With no else, `if (c.op = "x" /\ p)` is one if inside another, and p says nothing of other kinds.
+	if hasCome && !holds && len(t.behind) == 0 && t.asksKind(e) {
+		return true
+	}
 	t.miss(ev, e.Pos, at.Name(compiled.Brief(at.Syntax.String())+ev.outcome.path+" is "+value.Bool(holds).String()))
-	t.note(ev, t.at, t.behind)
+	if !t.blocks && !hasCome {
+		t.note(ev, t.at, t.behind)
+	} else if t.wording[ev] == "" {
+		whole := t.source.Exprs[cmp.Or(t.whole, e).Pos].Syntax
+		t.wording[ev] = cmp.Or(whole, at.Syntax).String()
+	}
 	return false
 }
 
 func (t tracer) followParts(e *ir.Expr, d demand) {
+	if slices.Contains([]ir.Op{ir.OpAnd, ir.OpOr, ir.OpNot, ir.OpImplies}, e.Op) {
+		t.whole = cmp.Or(t.whole, e)
+	} else {
+		t.whole = nil
+	}
 	for _, b := range e.Binders {
 		t.follow(b.Set, anyValue)
 	}

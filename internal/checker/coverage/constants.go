@@ -8,6 +8,7 @@ import (
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
+	"instep/internal/model/layout"
 	"instep/internal/model/project"
 )
 
@@ -99,14 +100,11 @@ func isInfinite(e *ir.Expr) bool {
 	return slices.Contains([]ir.Op{ir.OpStrings, ir.OpNat, ir.OpInts, ir.OpSeqSet}, e.Op)
 }
 
-// initialValues lists what the variables of d's nodes begin with.
-func initialValues(d *ir.Design, settings project.Settings) (values []*ir.Expr) {
-	for _, p := range compiled.Processes(d, settings) {
-		for _, v := range p.Locals {
-			if !v.Ghost && v.Own != nil {
-				values = append(values, &ir.Expr{Op: ir.OpTuple, Args: []*ir.Expr{v.Own}}) // a tuple is neither a condition nor a number
-			}
+// eachInitialMode is eachMode for the values with which nodes begin.
+func (c constants) eachInitialMode(l *layout.Layout, visit func(use *ir.Expr, ev event)) {
+	for _, e := range l.InitialValues() {
+		if e != nil {
+			c.eachMode(&ir.Expr{Op: ir.OpTuple, Args: []*ir.Expr{e}}, visit) // a tuple is neither a condition nor a number
 		}
 	}
-	return values
 }

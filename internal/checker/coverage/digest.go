@@ -42,13 +42,18 @@ func (w *ways) noteBranch(b compiled.Branch, at ir.Stmt, body []ir.Stmt) {
 		switch s := s.(type) {
 		case *ir.Let:
 			w.lets[s.Name] = s.Value
+			w.origins.add(s.Name, s.Value)
+		case *ir.Read:
+			w.origins.addRead(s.Into, w.layout.ResourceOf(s.View.Var))
 		case *ir.Choose:
 			w.ranges[s.Name] = ir.Operands(s)
+			w.origins.add(s.Name, s.Set)
 		case *ir.If:
 			w.noteBranch(compiled.Branch{Pos: s.Pos, Kind: compiled.If}, s, s.Then)
 			w.noteBranch(compiled.Branch{Pos: s.Pos, Kind: compiled.If, Index: 1}, s, s.Else)
 		case *ir.For:
 			w.ranges[s.Name] = ir.Operands(s)
+			w.origins.add(s.Name, s.From, s.To)
 			w.noteBranch(compiled.Branch{Pos: s.Pos, Kind: compiled.For}, s, s.Body)
 		case *ir.Either:
 			for _, b := range s.Branches {
@@ -103,6 +108,9 @@ func (w *ways) digest(way event, splits []string) string {
 	c := w.code[way]
 	if way.mode != "" || way.outcome.isConstant {
 		c = code{body: w.all} // its value may matter anywhere
+	}
+	if text := w.wording[way]; text != "" {
+		d.say(text)
 	}
 	for _, s := range c.at {
 		d.say(w.within[s])

@@ -202,7 +202,7 @@ func (f *finder) findBranches() {
 // findBatch notes a read of batches that never gave two requests. It leaves s as it is.
 func (f *finder) findBatch(s ir.Stmt) []ir.Stmt {
 	read := batchRead(s, f.project.Settings)
-	if read != nil && !f.happened[event{batch: compiled.Canonical(read.Pos)}] {
+	if read != nil && !f.happened[batchEvent(read)] {
 		f.add(read.Pos, "batch from "+read.View.Param,
 			fmt.Sprintf("no check read a batch of more than one request from %s", read.View.Param),
 			"let a client of the model send two requests before it waits, or add a second client, and keep MaxBatch above 1")

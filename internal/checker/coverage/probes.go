@@ -33,6 +33,8 @@ type event struct {
 	outcome outcome
 	mode    string   // a constant with its value
 	batch   diag.Pos // of a read that gave two requests or more
+	rounds  diag.Pos // of a for that went round twice
+	empty   diag.Pos // of a `with` that had nothing to choose
 	restart string   // the first process of the node
 	broken  string   // the port on which a connection broke
 	fault   string   // the name of a fault that the configuration allows
@@ -102,12 +104,14 @@ func batchRead(s ir.Stmt, settings project.Settings) *ir.Read {
 	return read
 }
 
+func batchEvent(read *ir.Read) event { return event{batch: compiled.Canonical(read.Pos)} }
+
 // probeBatch gives a statement whose probe is hit if the read gave several requests.
 func (p *Probes) probeBatch(read *ir.Read) ir.Stmt {
 	apply := func(op ir.Op, args ...*ir.Expr) *ir.Expr { return &ir.Expr{Op: op, Pos: read.Pos, Args: args} }
 	size := apply(ir.OpLen, layout.View(read.View.Macro).RequestsOf(&ir.Expr{Op: ir.OpBound, Pos: read.Pos, Bound: read.Into}))
 	single := apply(ir.OpLe, size, &ir.Expr{Op: ir.OpInt, Int: 1})
-	return compiled.ProbeStmt(apply(ir.OpOr, single, p.probe(ir.OpPathProbe, event{batch: compiled.Canonical(read.Pos)})))
+	return compiled.ProbeStmt(apply(ir.OpOr, single, p.probe(ir.OpPathProbe, batchEvent(read))))
 }
 
 // constantArms lists the arms that the evaluation of a constant takes. A probe

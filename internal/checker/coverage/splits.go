@@ -8,6 +8,7 @@ import (
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/layout"
 	"instep/internal/model/project"
 )
 
@@ -16,52 +17,31 @@ import (
 // splitsPrefix begins the name of a waiver that is for the judging of splits alone.
 const splitsPrefix = "splits: "
 
-// ProbeWays puts a probe on each way of d, which is fresh from the lowering with config.
-// The ways are the branches of compiled code, the outcomes of its conditions, and the values of its constants.
-func ProbeWays(d *ir.Design, settings project.Settings, config string) *Probes {
-	p := &Probes{config: config, constant: map[event]bool{}}
-	constants := constantsOf(d, settings)
-	hasMode := func(_ *ir.Expr, ev event) { p.constant[ev] = true }
-	for _, e := range initialValues(d, settings) {
-		constants.eachMode(e, hasMode)
-	}
-	compiled.Rewriter{
-		Enter: p.enter,
-		Expr:  watcher{p, constants, map[*ir.Expr]bool{}}.expr,
-		Constant: func(e *ir.Expr) {
-			for _, b := range constantArms(d, e) {
-				p.constant[branchEvent(b)] = true
-			}
-			if ev, ok := constants.conditionEvent(e); ok {
-				p.constant[ev] = true
-			}
-			constants.eachMode(e, hasMode)
-		},
-	}.Rewrite(d, settings)
-	return p
-}
-
 // ways compares a design, as it is compiled, with what the comparisons of its splits did.
 type ways struct {
 	design    *ir.Design
+	layout    *layout.Layout
 	settings  project.Settings
 	source    *compiled.Source
 	constants constants
 	probed    map[event]bool
 	happened  map[event]bool
 	missed    map[event]unrun
+	// wording has the whole condition, as written, of each missed outcome that only blocks, or that came but never decided.
+	wording map[event]string
 
 	// These have the code that ran, without what is behind a branch that did not.
 	isCompiled map[any]bool             // statements and expressions
 	acts       map[compiled.Branch]bool // the branches that are not idle
 
 	// These have all the code.
-	lets   map[*ir.Bound]*ir.Expr
-	ranges map[*ir.Bound][]*ir.Expr // of the names that a for or a choice binds
-	code   map[event]code
-	steps  map[string][]*ir.Step // by label
-	within map[ir.Stmt][]string  // the names of the branches that a statement is in
-	all    []ir.Stmt
+	lets    map[*ir.Bound]*ir.Expr
+	ranges  map[*ir.Bound][]*ir.Expr // of the names that a for or a choice binds
+	code    map[event]code
+	steps   map[string][]*ir.Step // by label
+	within  map[ir.Stmt][]string  // the names of the branches that a statement is in
+	all     []ir.Stmt
+	origins origins
 }
 
 // unrun is a way that no comparison took.
@@ -75,7 +55,7 @@ type unrun struct {
 func Unrun(design *ir.Design, settings project.Settings, splits []string, comparisons []Evidence) (holes []Hole, waived int, err error) {
 	w := &ways{
 		design: design, settings: settings, constants: constantsOf(design, settings),
-		probed: map[event]bool{}, happened: map[event]bool{}, missed: map[event]unrun{},
+		probed: map[event]bool{}, happened: happenedIn(comparisons), missed: map[event]unrun{}, wording: map[event]string{},
 		isCompiled: map[any]bool{}, acts: map[compiled.Branch]bool{},
 		lets: map[*ir.Bound]*ir.Expr{}, ranges: map[*ir.Bound][]*ir.Expr{},
 		code: map[event]code{}, steps: map[string][]*ir.Step{}, within: map[ir.Stmt][]string{},
@@ -83,12 +63,12 @@ func Unrun(design *ir.Design, settings project.Settings, splits []string, compar
 	if w.source, err = compiled.SourceOf(design); err != nil {
 		return nil, 0, err
 	}
+	if w.layout, err = layout.Of(design, settings); err != nil {
+		return nil, 0, err
+	}
 	for _, c := range comparisons {
 		for _, e := range c.events {
 			w.probed[e] = true
-		}
-		for _, e := range c.happened() {
-			w.happened[e] = true
 		}
 	}
 	w.findMissed()
@@ -120,9 +100,7 @@ func (w *ways) miss(ev event, pos diag.Pos, name string) {
 
 // findMissed notes the ways that did not happen, but not those behind them.
 func (w *ways) findMissed() {
-	for _, e := range initialValues(w.design, w.settings) {
-		w.constants.eachMode(e, w.requireMode)
-	}
+	w.constants.eachInitialMode(w.layout, w.requireMode)
 	compiled.Rewriter{
 		Enter: w.requireBranch,
 		Stmt: func(s ir.Stmt) []ir.Stmt {
@@ -136,6 +114,7 @@ func (w *ways) findMissed() {
 		Constant: w.requireConstant,
 	}.Rewrite(w.design, w.settings)
 	for _, p := range compiled.Processes(w.design, w.settings) {
+		w.origins.addOuter(p.Self)
 		for _, step := range p.Steps {
 			w.noteStep(step)
 			w.trace(step.Body)

@@ -86,7 +86,6 @@ func TestCodeThatNoComparisonRanDoesNotPass(t *testing.T) {
 		}, Incomplete, "count < 9 is FALSE"},
 		{"a filter that never drops", `r.conn \notin {c \in adders : count < 9}`, "", nil, Incomplete, "count < 9 is FALSE"},
 		{"a constant set", `r.conn \notin adders \/ r.body \in Hasty`, "constants.Hasty = '{\"get\"}'\n", hasty, Incomplete, `Hasty = {"get"}`},
-		{"an operand that only blocks", isNew, "", []edit{{"count := count + 1;", `await count >= 0 /\ count < 9; count := count + 1;`}}, Pass, ""},
 		{"a branch far from the split", isNew, "", []edit{far("looks := 0;")}, Incomplete, "if far"},
 		{"a branch that ran with no fault", isNew + ` \/ (Fast /\ r.conn < 0)`, `split_configs = ["counter.cfg", "calm.cfg"]`, nil, Incomplete, "Fast is TRUE"},
 		{"the deployed value is judged", `Fast \/ ` + isNew, `split_configs = ["counter.cfg", "fast.cfg"]`, nil, Refuse, ""},

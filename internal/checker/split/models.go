@@ -19,6 +19,7 @@ type models struct {
 	*judge
 	config   string
 	design   *ir.Design
+	probed   *ir.Design // for the split model, whose steps are the evidence
 	probes   *coverage.Probes
 	bounds   fault.Bounds
 	stranger *fault.Stranger
@@ -27,15 +28,27 @@ type models struct {
 // errTooLarge means that a stranger gives a model more than strangerStates states.
 var errTooLarge = errors.New("the model is too large")
 
+func (j *judge) modelsOf(config string) (m *models, err error) {
+	m = &models{judge: j, config: config}
+	// A branch that is never compiled, or a start that no node has, must not explain what a split does.
+	deployed := j.project.Deployed(config, j.opts.Lib)
+	if m.design, err = lower.Load(deployed); err != nil {
+		return nil, err
+	}
+	if m.probed, err = lower.Load(deployed); err != nil {
+		return nil, err
+	}
+	if m.probes, err = coverage.ProbeWays(m.probed, j.project.Settings, config, j.evidence); err != nil {
+		return nil, err
+	}
+	m.bounds, err = fault.BoundsOf(m.design)
+	return m, err
+}
+
 // judgeWithin judges the splits within the bounds of one configuration.
 func (j *judge) judgeWithin(config string) error {
-	// A branch that is never compiled must not explain what a split does.
-	d, err := lower.Load(lower.Options{Module: j.project.Module, Config: config, Lib: j.opts.Lib, Never: j.project.Never})
+	m, err := j.modelsOf(config)
 	if err != nil {
-		return err
-	}
-	m := &models{judge: j, config: config, design: d, probes: coverage.ProbeWays(d, j.project.Settings, config)}
-	if m.bounds, err = fault.BoundsOf(d); err != nil {
 		return err
 	}
 	split, err := m.compare()
@@ -58,7 +71,11 @@ func (j *judge) judgeWithin(config string) error {
 
 // graph explores one of the two models, with nothing to check on the way.
 func (m *models) graph(mode fault.Mode, name string) (*graph, error) {
-	model, err := fault.Apply(m.design, m.project.Settings, fault.Options{Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger})
+	design := m.design
+	if mode == fault.Split {
+		design = m.probed
+	}
+	model, err := fault.Apply(design, m.project.Settings, fault.Options{Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger})
 	if err != nil {
 		return nil, err
 	}

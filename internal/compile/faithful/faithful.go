@@ -125,15 +125,7 @@ func (c Compiled) code() (roots []*ir.Expr) {
 			roots = append(roots, ir.Operands(s)...)
 		}
 	})
-	// An initial value may read other variables, whose own are then evaluated too.
-	for vars, i := c.nodeState(), 0; i < len(vars); i++ {
-		initial := vars[i].Own
-		if initial == nil && !vars[i].PerSelf {
-			initial = vars[i].Init
-		}
-		roots = append(roots, initial)
-		vars = append(vars, slices.DeleteFunc(ir.Mentions(initial), func(v *ir.Var) bool { return slices.Contains(vars, v) })...)
-	}
+	roots = append(roots, c.Layout.InitialValues()...)
 	// The value of a `with` counts where its name is used.
 	for i := 0; i < len(roots); i++ {
 		ir.Walk(roots[i], func(e *ir.Expr) bool {

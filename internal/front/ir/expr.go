@@ -171,6 +171,21 @@ const OpDefined Op = 161
 const (
 	OpProbe     Op = iota + 192 // is hit when it is evaluated
 	OpPathProbe                 // is hit when the step that evaluated it is taken
+	// OpDecidingProbe is an OpPathProbe that counts only if the value that it is part of has a say in the step:
+	// a name for that value is used, and no other operand of an /\, an \/ or an => settles the result.
+	OpDecidingProbe
+)
+
+// These say what becomes of the OpDecidingProbes in Args[0], whose value they have.
+const (
+	// OpGuard blocks its step if that value is Args[1]. They are then hit, and so is the probe Args[2], if there is one.
+	OpGuard Op = iota + 200
+	// OpLookAhead asks whether another step could be taken. Only those of the guards that block it count.
+	OpLookAhead
+	// OpHold is the value of a step's name, and Int numbers that name. They count only where an OpRecall passes them.
+	OpHold
+	// OpRecall is a use of the name with the number Int.
+	OpRecall
 )
 
 // IsTrace reports whether e is TLCExt's Trace.

@@ -21,6 +21,7 @@ const (
 	infinite  // Nat, Int, STRING or Seq
 	costly    // it may take long, so it is evaluated only on demand
 	ghostly   // it reads a ghost variable
+	deciding  // it has an OpDecidingProbe
 	changeful = variables | primes | temporal | bound | effects | prints
 )
 
@@ -76,7 +77,8 @@ var opTraits = map[ir.Op]traits{
 	ir.OpNat: symbolic | infinite, ir.OpInts: symbolic | infinite, ir.OpStrings: symbolic | infinite,
 	ir.OpSeqSet: symbolic | infinite, ir.OpRange: symbolic, ir.OpPermutations: costly,
 	ir.OpPowerSet: symbolic | costly, ir.OpFuncSet: symbolic | costly, ir.OpRecordSet: symbolic | costly,
-	ir.OpProduct: symbolic | costly, ir.OpProbe: bound, ir.OpPathProbe: bound,
+	ir.OpProduct: symbolic | costly, ir.OpProbe: bound, ir.OpPathProbe: bound, ir.OpDecidingProbe: bound | deciding,
+	ir.OpRecall: bound | deciding,
 }
 
 func (a *analysis) expr(e *ir.Expr) summary {

@@ -115,6 +115,7 @@ type Machine struct {
 	released  int           // the part of the arena's Bulk that was made outside those calls, or by calls that have returned
 	pools     map[poolKey]*pool
 	operators map[operatorKey]*env
+	carried   map[any]*Path          // the deciding probes of a value, by its cell or by the number of its OpHold
 	forms     map[*value.Value]*Form // in replay: of the records in slots
 
 	watcher  Watcher
@@ -125,6 +126,8 @@ type Machine struct {
 	action   *ir.Def
 	choices  []Choice
 	path     Path
+	aside    bool  // an operand is being evaluated that the design itself would skip
+	ahead    *Path // in an OpLookAhead: the probes of the guards that have blocked
 }
 
 // Machine makes a machine.
@@ -134,7 +137,7 @@ func (p *Program) Machine() *Machine { return p.MachineOn(value.NewArena(1 << 15
 func (p *Program) MachineOn(a *value.Arena) *Machine {
 	return &Machine{
 		prog: p, arena: a, pools: map[poolKey]*pool{}, operators: map[operatorKey]*env{},
-		Registers: Registers{}, forms: map[*value.Value]*Form{},
+		Registers: Registers{}, forms: map[*value.Value]*Form{}, carried: map[any]*Path{},
 	}
 }
 
@@ -366,6 +369,7 @@ func (a *Action) Successors(s State, yield func(next State) bool) (err error) {
 	m.action = nil
 	m.choices = m.choices[:0]
 	m.path = m.path[:0]
+	m.ahead = nil
 	a.run()
 	a.running = false
 	return nil

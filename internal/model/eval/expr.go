@@ -151,6 +151,12 @@ func (c Compiler) compute(e *ir.Expr) Code {
 		return c.Value(e.Args[0])
 	case ir.OpPrime:
 		return c.prime().Value(e.Args[0])
+	case ir.OpGuard:
+		return c.probedGuard(e)
+	case ir.OpHold, ir.OpRecall:
+		return c.probedName(e)
+	case ir.OpLookAhead:
+		return c.lookAhead(e)
 	case ir.OpBound, ir.OpCall, ir.OpLet:
 		return c.name(e)
 	case ir.OpIf, ir.OpCase:

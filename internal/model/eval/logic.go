@@ -32,6 +32,9 @@ func (c Compiler) logic(e *ir.Expr) func() bool {
 	case ir.OpImplies:
 		p := c.Test(e.Args[0])
 		q := c.Test(e.Args[1])
+		if c.traits(e)&deciding != 0 {
+			return c.m.probedJunction([]func() bool{not(p), q}, false)
+		}
 		return func() bool { return !p() || q() }
 	case ir.OpEquiv:
 		p := c.Test(e.Args[0])
@@ -67,7 +70,7 @@ func (c Compiler) logic(e *ir.Expr) func() bool {
 		}
 		size := c.cardinality(e.Args[0])
 		return func() bool { return size() >= 0 }
-	case ir.OpProbe, ir.OpPathProbe:
+	case ir.OpProbe, ir.OpPathProbe, ir.OpDecidingProbe:
 		return c.m.probe(e)
 	case ir.OpUnchanged:
 		return c.unchanged(e.Args[0])
@@ -135,6 +138,9 @@ func (c Compiler) junction(e *ir.Expr) func() bool {
 		if holds, ok := c.KnownTruth(arg); !ok || holds != (e.Op == ir.OpAnd) {
 			tests = append(tests, c.Test(arg))
 		}
+	}
+	if c.traits(e)&deciding != 0 {
+		return c.m.probedJunction(tests, e.Op == ir.OpAnd)
 	}
 	return junction(tests, e.Op == ir.OpAnd)
 }

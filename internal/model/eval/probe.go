@@ -10,7 +10,7 @@ import (
 // OnProbe has m report every evaluation of a probe, in place of Hit. It must come before m compiles anything.
 func (m *Machine) OnProbe(report func(number int)) { m.probed = report }
 
-// probe compiles OpProbe or OpPathProbe. Once a probe has been hit, it costs one load.
+// probe compiles a probe. Once it has been hit, it costs one load, unless it is an OpDecidingProbe.
 func (m *Machine) probe(e *ir.Expr) func() bool {
 	if m.probed != nil {
 		return func() bool {
@@ -22,7 +22,9 @@ func (m *Machine) probe(e *ir.Expr) func() bool {
 	hit := shared.(*atomic.Bool)
 	return func() bool {
 		switch {
-		case hit.Load():
+		case e.Op == ir.OpDecidingProbe: // it decides what else is evaluated, which must depend on the state alone
+			m.path = append(m.path, hit)
+		case hit.Load() || m.aside:
 		case e.Op == ir.OpPathProbe:
 			m.path = append(m.path, hit)
 		default:
@@ -37,10 +39,16 @@ type Path []*atomic.Bool
 
 // Path gives those on the way to the successor that is being yielded, if they have not been hit yet.
 func (m *Machine) Path() *Path {
-	if len(m.path) == 0 {
+	var unhit Path
+	for _, hit := range m.path {
+		if !hit.Load() && !slices.Contains(unhit, hit) {
+			unhit = append(unhit, hit)
+		}
+	}
+	if unhit == nil {
 		return nil
 	}
-	return new(slices.Clone(m.path))
+	return new(unhit)
 }
 
 // Hit says that the step was taken.

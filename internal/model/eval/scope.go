@@ -299,6 +299,8 @@ func (c Compiler) Resolve(e *ir.Expr) (Compiler, *ir.Expr) {
 func (c Compiler) name(e *ir.Expr) Code {
 	o, ok := c.Open(e)
 	switch {
+	case ok && o.Cell != nil && c.traits(e)&deciding != 0:
+		return c.m.probedCell(o.Cell, enter(o, Compiler.Closure))
 	case ok && o.Cell != nil:
 		cell, compute := o.Cell, enter(o, Compiler.Closure)
 		return Closure(func() value.Value {

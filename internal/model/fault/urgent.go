@@ -99,6 +99,9 @@ func (m *model) firstWork(p *ir.Process, id *ir.Expr) *ir.Expr {
 	for i := len(cases) - 2; i >= 0; i -= 2 {
 		work = op(ir.OpIf, cases[i], cases[i+1], work)
 	}
+	if ir.ReachesOp(work, ir.OpDecidingProbe) {
+		return op(ir.OpLookAhead, work)
+	}
 	return work
 }
 

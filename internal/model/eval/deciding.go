@@ -1,0 +1,144 @@
+package eval
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+// This file keeps on a step's path only those OpDecidingProbes whose values have a say in the step.
+
+// probedJunction is junction. An operand's probes stay only if no other operand, before or after it, settles the result.
+func (m *Machine) probedJunction(tests []func() bool, and bool) func() bool {
+	return func() bool {
+		start := len(m.path)
+		for i, test := range tests {
+			own := len(m.path)
+			if test() == and {
+				continue
+			}
+			m.path = slices.Delete(m.path, start, own)
+			if len(m.path) > start && !m.aside && m.settles(tests[i+1:], and) {
+				m.path = m.path[:start]
+			}
+			return !and
+		}
+		return and
+	}
+}
+
+// settles reports whether the operands that a junction skips would give its result too. One that has no value does not.
+func (m *Machine) settles(skipped []func() bool, and bool) bool {
+	if len(skipped) == 0 {
+		return false
+	}
+	var err *Error
+	probes := len(m.path)
+	m.aside = true
+	settled := m.Try(func() value.Value {
+		return value.Bool(slices.ContainsFunc(skipped, func(test func() bool) bool { return test() != and }))
+	}, &err)
+	m.aside = false
+	m.path = m.path[:probes]
+	return settled == value.True
+}
+
+// takeProbes moves the probes from index start on off the path, to the end of to.
+func (m *Machine) takeProbes(start int, to Path) Path {
+	for _, hit := range m.path[start:] {
+		if !slices.Contains(to, hit) {
+			to = append(to, hit)
+		}
+	}
+	m.path = m.path[:start]
+	return to
+}
+
+func (m *Machine) carriedBy(key any) *Path {
+	if m.carried[key] == nil {
+		m.carried[key] = new(Path)
+	}
+	return m.carried[key]
+}
+
+// probedCell compiles a name whose value is cached in cell. Each use of it passes the probes that computing it did.
+func (m *Machine) probedCell(cell *value.Value, compute func() value.Value) Code {
+	carried := m.carriedBy(cell)
+	return Closure(func() value.Value {
+		if cell.IsNone() {
+			if m.aside {
+				return compute() // its probes are not weighed, so a later use must not find them
+			}
+			start := len(m.path)
+			*cell = compute()
+			*carried = m.takeProbes(start, (*carried)[:0])
+		}
+		m.path = append(m.path, *carried...)
+		return *cell
+	})
+}
+
+// probedName compiles OpHold or OpRecall.
+func (c Compiler) probedName(e *ir.Expr) Code {
+	m := c.m
+	k := c.Value(e.Args[0])
+	carried := m.carriedBy(e.Int)
+	return Closure(func() value.Value {
+		start := len(m.path)
+		v := k.Get()
+		switch {
+		case m.ahead != nil: // each use has the value written out
+		case e.Op == ir.OpHold:
+			*carried = m.takeProbes(start, (*carried)[:0])
+		default:
+			m.path = append(m.path, *carried...)
+		}
+		return v
+	})
+}
+
+// probedGuard compiles OpGuard.
+func (c Compiler) probedGuard(e *ir.Expr) Code {
+	m := c.m
+	codes := c.values(e.Args)
+	var probes Path
+	return Closure(func() value.Value {
+		start := len(m.path)
+		v := codes[0].Get()
+		if m.aside {
+			return v
+		} else if !value.Equal(v, codes[1].Get()) {
+			if m.ahead != nil {
+				m.path = m.path[:start]
+			}
+			return v
+		}
+		for _, probe := range codes[2:] {
+			probe.Get()
+		}
+		if m.ahead != nil {
+			*m.ahead = m.takeProbes(start, *m.ahead)
+		} else {
+			probes = m.takeProbes(start, probes[:0])
+			probes.Hit()
+		}
+		return v
+	})
+}
+
+// lookAhead compiles OpLookAhead. It is evaluated in a successor, so what it finds counts once the step there is taken.
+func (c Compiler) lookAhead(e *ir.Expr) Code {
+	m := c.m
+	k := c.Value(e.Args[0])
+	var blocked Path
+	return Closure(func() value.Value {
+		start := len(m.path)
+		blocked = blocked[:0]
+		m.ahead = &blocked
+		v := k.Get()
+		m.ahead = nil
+		m.path = append(m.path[:start], blocked...)
+		return v
+	})
+}
