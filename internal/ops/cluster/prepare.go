@@ -14,6 +14,7 @@ import (
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/trace/verify"
 )
 
 // Prepare creates or updates a cluster's folder, and starts nothing.
@@ -156,5 +157,22 @@ func compile(ctx context.Context, o Options) (*build.Result, error) {
 		err = fmt.Errorf("the design has %d nodes, not %d; its instep.toml says with \"replicas\" which constant sets their number",
 			len(built.Schema.Nodes), o.Plan.Replicas)
 	}
+	if err == nil && !o.isReversal {
+		err = requireInvariants(o.Build, built)
+	}
 	return built, err
+}
+
+// requireInvariants refuses a design whose settings have an invariant that would stop its cluster's checker.
+func requireInvariants(o build.Options, built *build.Result) error {
+	if len(o.Project.Invariants) == 0 {
+		return nil
+	}
+	design, err := deploy.AsOperator(o.Project.Dir, func() (*verify.Design, error) {
+		return verify.Open(o.Project.Module, len(built.Schema.Nodes), o.Lib...)
+	})
+	if err != nil {
+		return err
+	}
+	return design.RequireInvariants(built.Schema)
 }

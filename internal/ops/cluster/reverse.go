@@ -32,7 +32,7 @@ func (f *Folder) reversalTarget(ctx context.Context, o Options) (*version, error
 		return origin, err
 	}
 	o.progress("the earlier release %s, so its design is compiled again", lack)
-	o.Build.Project = origin.Project
+	o.Build.Project, o.isReversal = origin.Project, true
 	target, err := f.buildVersion(ctx, o)
 	if from, _ := f.versions().UnderWay(); err == nil && from != "" {
 		target.replaces = from
@@ -80,7 +80,7 @@ func (f *Folder) reverseAtOnce(ctx context.Context, o Options) (*Upgraded, error
 	if err != nil {
 		return nil, err
 	}
-	o.Build.Project = origin.Project
+	o.Build.Project, o.isReversal = origin.Project, true
 	if from, _ := f.versions().UnderWay(); from != "" {
 		return f.changeAtOnce(ctx, o)
 	}
@@ -110,7 +110,7 @@ func (f *Folder) supplyInitialStates(ctx context.Context, source, target *versio
 		return nil
 	}
 	o.progress("compiling the later design again, to see which of its variables are unused")
-	o.Build.Project, o.Build.Unchecked = source.Project, true
+	o.Build.Project, o.Build.Unchecked, o.isReversal = source.Project, true, true
 	rebuilt, err := f.buildVersion(ctx, o)
 	if err != nil {
 		o.progress("note: a host will refuse to give up any variable, since that failed: %v", err)

@@ -32,6 +32,8 @@ type Options struct {
 	// Search says how hard to check a change of design.
 	Search mixed.Options
 
+	isReversal bool // the design is one that the cluster has run
+
 	isApproved bool // the change of design has been judged already
 }
 

@@ -41,3 +41,12 @@ func (d *Design) Evaluable(s *schema.Schema, formula string) bool {
 	}
 	return !ir.Reaches(m.invariants[0].expr, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Body == nil })
 }
+
+// RequireInvariants gives the error with which Run would refuse one of the settings' invariants, if any.
+func (d *Design) RequireInvariants(s *schema.Schema) error {
+	m, err := bind(d, s)
+	if err != nil {
+		return err
+	}
+	return m.addInvariants(d.Settings.Invariants)
+}
