@@ -22,6 +22,7 @@ func (m *model) weakenFairness() {
 }
 
 // constants gives, for a name that stands for a constant, an expression that means it in the fairness formula.
+// It gives nil for any other parameter of the operators around the formula.
 type constants map[*ir.Bound]*ir.Expr
 
 // of is nil unless e is plainly a constant.
@@ -35,6 +36,12 @@ func (c constants) of(e *ir.Expr) *ir.Expr {
 	return nil
 }
 
+// isOpen reports whether e is a parameter that may stand for anything, even for an action.
+func (c constants) isOpen(e *ir.Expr) bool {
+	meaning, isListed := c[e.Bound]
+	return e.Op == ir.OpBound && isListed && meaning == nil
+}
+
 // weakened is e with an excuse beside each WF and SF. It leaves e and its definitions as they are, since a property may share them.
 func (m *model) weakened(e *ir.Expr, known constants) *ir.Expr {
 	if !ir.ReachesOp(e, ir.OpWF, ir.OpSF) {
@@ -43,25 +50,30 @@ func (m *model) weakened(e *ir.Expr, known constants) *ir.Expr {
 	if e.Op == ir.OpWF || e.Op == ir.OpSF {
 		return m.excused(e, known)
 	}
-	known = maps.Clone(known)
+	inner := maps.Clone(known)
 	for _, b := range e.Binders {
 		for _, name := range b.Names {
-			known[name] = named(name)
+			inner[name] = named(name)
 		}
 	}
 	n := *e
-	n.Args = each(e.Args, func(arg *ir.Expr) *ir.Expr { return m.weakened(arg, known) })
-	if e.Op != ir.OpCall || e.Def.Recursive || !ir.ReachesOp(e.Def.Body, ir.OpWF, ir.OpSF) {
+	n.Args = each(e.Args, func(arg *ir.Expr) *ir.Expr { return m.weakened(arg, inner) })
+	// The checker refuses a temporal formula that is recursive.
+	if e.Def == nil || e.Def.Recursive || !ir.ReachesOp(e.Def.Body, ir.OpWF, ir.OpSF) {
 		return &n
 	}
 	for i, p := range e.Def.Params {
-		if known.of(e.Args[i]) != nil {
-			known[p] = named(p)
+		inner[p] = nil
+		if e.Op == ir.OpCall && known.of(e.Args[i]) != nil {
+			inner[p] = named(p)
 		}
 	}
 	n.Def = new(*e.Def)
 	n.Def.Name = m.FreshName("Steady" + e.Def.Name)
-	n.Def.Body = m.weakened(e.Def.Body, known)
+	n.Def.Body = m.weakened(e.Def.Body, inner)
+	if e.Op == ir.OpLambda {
+		return &n
+	}
 	return &ir.Expr{Op: ir.OpLet, Pos: e.Pos, Defs: []*ir.Def{n.Def}, Args: []*ir.Expr{&n}}
 }
 
@@ -99,8 +111,11 @@ func (m *model) findTakers(found takers, action *ir.Expr, known constants, calle
 	})
 }
 
-// actorsOf lists the nodes whose steps may be in action.
+// actorsOf lists the nodes whose steps may be in action. One too many only costs time.
 func (m *model) actorsOf(action *ir.Expr, known constants) (all []actors) {
+	if ir.Reaches(action, known.isOpen) {
+		action = op(ir.OpNext)
+	}
 	found := takers{}
 	m.findTakers(found, action, known, nil)
 	for _, role := range m.layout.Roles {

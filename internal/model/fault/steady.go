@@ -39,6 +39,15 @@ type use struct {
 	answers string
 }
 
+// steadyAnswersOf is the set of the answers to which u can keep, if state is its part of the variable.
+func (m *model) steadyAnswersOf(u use, state *ir.Expr) *ir.Expr {
+	answers := m.call(u.answers, state)
+	if r := m.layout.ResourceOf(u.v); r != nil && r.Kind == layout.KindTimer && r.Settings.MinRoundTrip != "" {
+		return op(ir.OpUnion, answers, op(ir.OpSet, truth(false))) // on a fast network it stays off
+	}
+	return answers
+}
+
 // The parts of a supposition.
 const (
 	heldNode      = iota + 1 // the only node that can read such resources
@@ -106,7 +115,7 @@ func (m *model) heldModel(read *ir.Read, p *ir.Process, n *node) (body stmts) {
 		answer = at(answer, key)
 		state = at(state, key)
 	}
-	steady := let(&body, "steady", m.call(u.answers, state))
+	steady := let(&body, "steady", m.steadyAnswersOf(u, state))
 	return append(body, ir.Rewrite(read.Model, func(stmt ir.Stmt) stmts {
 		y, ok := stmt.(*ir.Yield)
 		if !ok {
@@ -137,12 +146,12 @@ func keysOf(read *ir.Read) (path []*ir.Expr) {
 }
 
 // steadyChoices is the set of the ways to give a steady answer for each part of state that lies depth keys down.
-func (m *model) steadyChoices(state *ir.Expr, depth int, answers string) *ir.Expr {
+func (m *model) steadyChoices(u use, state *ir.Expr, depth int) *ir.Expr {
 	if depth == 0 {
-		return m.call(answers, state)
+		return m.steadyAnswersOf(u, state)
 	}
 	return m.call("SteadyChoices", over(ir.OpFunc, op(ir.OpDomain, state), func(key *ir.Expr) *ir.Expr {
-		return m.steadyChoices(at(state, key), depth-1, answers)
+		return m.steadyChoices(u, at(state, key), depth-1)
 	}))
 }
 
@@ -160,7 +169,7 @@ func (m *model) forSomeAnswers(n *node, known []*ir.Expr, holds func(answers *ir
 	if u.v.PerSelf {
 		state = at(state, n.idOf(u.v.Process))
 	}
-	return over(ir.OpExists, m.steadyChoices(state, u.depth, u.answers), rest)
+	return over(ir.OpExists, m.steadyChoices(u, state, u.depth), rest)
 }
 
 // supposition is a value for the held variable, at the start of a step of n.
