@@ -24,7 +24,7 @@ type Probes struct {
 	constant    map[event]bool // what happens with no probe
 	faults      []event
 	promises    promise.Model
-	founded     []string // the boots of which all ends can start founded
+	starts      []start
 }
 
 // event is something that a check may do. One of its fields is set.
@@ -67,7 +67,7 @@ func (p *Probes) enter(b compiled.Branch, _ bool) (bool, *ir.Expr) {
 func ProbeBranches(d *ir.Design, settings project.Settings, config string) *Probes {
 	p := &Probes{config: filepath.Base(config), constant: map[event]bool{}, liveness: d.Model.ChecksLiveness()}
 	p.promises = promise.OfModel(d, settings)
-	p.founded = foundedBoots(d)
+	p.starts = startsOf(d)
 	for _, property := range slices.Concat(d.Model.Invariants, d.Model.Properties) {
 		p.hasProperty = p.hasProperty || !eval.New(d).IsConstant(property.Expr)
 	}

@@ -12,7 +12,8 @@ import (
 
 // access is a read or a write of a resource in one instance of a process.
 type access struct {
-	stmt    ir.Stmt
+	source  ir.Stmt
+	stmt    ir.Stmt // the source, without what has no bearing on a message
 	view    *ir.View
 	how     layout.View
 	process *ir.Process
@@ -40,6 +41,16 @@ func (a access) pos() diag.Pos {
 		return compiled.Canonical(read.Pos)
 	}
 	return compiled.Canonical(a.stmt.(*ir.Write).Pos)
+}
+
+// readsOthers reports whether the macro reads another variable than its own, of which a trial knows nothing.
+func (a access) readsOthers() (reads bool) {
+	_, model := ir.Access(a.stmt)
+	inIndex := ir.Mentions(ir.Operands(a.stmt)[0])
+	ir.ReachStmts(model, func(e *ir.Expr) {
+		reads = reads || e.Var != nil && e.Var != a.view.Var && !slices.Contains(inIndex, e.Var)
+	})
+	return reads
 }
 
 // sends reports whether a puts a message on a link.
@@ -154,6 +165,7 @@ func (t *trial) findIn(body []ir.Stmt, by access, placed *layout.Layout) {
 			t.findIn(*block, by, placed)
 		}
 		if view, _ := ir.Access(s); view != nil && view.Var == t.Var {
+			by.source = s
 			by.stmt = s
 			by.view = view
 			by.how = placed.ViewOf(view)
@@ -173,9 +185,13 @@ func (t *trial) note(a access) {
 	}
 	t.reached[a.pos()] = true
 	isKnown := func(b access) bool {
-		return b.view == a.view && b.node == a.node && b.isRead() == a.isRead() && value.Equal(b.key, a.key) && (!isLocal || b.stmt == a.stmt)
+		return b.view == a.view && b.node == a.node && b.isRead() == a.isRead() && value.Equal(b.key, a.key) && (!isLocal || b.source == a.source)
 	}
-	if !slices.ContainsFunc(t.accesses, isKnown) {
-		t.accesses = append(t.accesses, a)
+	if slices.ContainsFunc(t.accesses, isKnown) {
+		return
 	}
+	if t.hasMessages() && a.isOwn() {
+		a.stmt = withoutRecords(a.source)
+	}
+	t.accesses = append(t.accesses, a)
 }

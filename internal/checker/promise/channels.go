@@ -1,7 +1,6 @@
 package promise
 
 import (
-	"fmt"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -13,67 +12,78 @@ import (
 
 // judgeChannel requires that a read can give a waiting value as it is, and that a write keeps its value as it is or not at all.
 func (t *trial) judgeChannel(a access, key value.Value) {
-	isKept := a.isRead() && (t.makesUp(a, key) || t.takes(a, key)) || !a.isRead() && t.keeps(a, key)
-	t.require(isKept, a, Promise{
-		Name: "changed messages", isUnsound: true,
-		Message: fmt.Sprintf("the macro %s changes a value or looks into it, which only the model of %s does", a.view.Macro, t.Var.Short),
-		Hint:    "let the macro keep values as they are, and the steps do the rest",
-	})
+	if isKept := a.isRead() && (t.makesUp(a) || t.takes(a, key)) || !a.isRead() && t.keeps(a, key); !isKept {
+		t.failsToCarry(a)
+	}
 }
 
 // makesUp reports whether a read stands for the clients themselves, since its macro has nowhere to take a request from.
-func (t *trial) makesUp(read access, key value.Value) bool {
-	own, _ := eval.MacroNeeds(read.stmt)
-	_, model := ir.Access(read.stmt)
-	var readsOthers bool
-	ir.ReachStmts(model, func(e *ir.Expr) {
-		readsOthers = readsOthers || e.Var != nil && e.Var != t.Var && !slices.Contains(ir.Mentions(ir.Operands(read.stmt)...), e.Var)
-	})
-	cell := t.initial
-	for _, k := range t.path(read, key) {
-		cell, _ = cell.Get(k)
+// It may keep account of those that it has given.
+func (t *trial) makesUp(read access) bool {
+	if read.readsOthers() {
+		return false
 	}
-	isCounter := cell.IsInt() && !t.Var.InitIn && !t.isWritten()
-	return !readsOthers && (!own || isCounter)
+	if own, _ := eval.MacroNeeds(read.stmt); !own {
+		return true
+	}
+	depth := len(t.path(read, value.None))
+	return len(t.starts) == 1 && isAccount(t.starts[0], depth) && !t.isWritten()
+}
+
+// isAccount reports whether each part of v that lies depth keys down is a count, a flag or empty.
+func isAccount(v value.Value, depth int) bool {
+	if depth == 0 {
+		return v.IsInt() || v.Kind() == value.KindBool || isEmpty(v)
+	}
+	return v.IsFunc() && !slices.ContainsFunc(v.Items(), func(part value.Value) bool { return !isAccount(part, depth-1) })
 }
 
 // isWritten reports whether some step, of a node or of the model, writes the resource.
 func (t *trial) isWritten() (isWritten bool) {
+	note := func(s ir.Stmt) {
+		assign, ok := s.(*ir.Assign)
+		isWritten = isWritten || ok && assign.Var == t.Var
+	}
 	for _, p := range t.design.Processes {
 		for _, step := range p.Steps {
 			ir.WalkStmts(step.Body, func(s ir.Stmt) {
-				switch s := s.(type) {
-				case *ir.Assign:
-					isWritten = isWritten || s.Var == t.Var
-				case *ir.Write:
-					isWritten = isWritten || s.View.Var == t.Var
+				view, model := ir.Access(s)
+				if _, isWrite := s.(*ir.Write); view != nil && view.Var == t.Var {
+					isWritten = isWritten || isWrite
+					return
 				}
+				note(s)
+				ir.WalkStmts(model, note)
 			})
 		}
 	}
 	return isWritten
 }
 
-// takes reports whether there is a place from which a read gives each value as it is.
+// takes reports whether there is a place from which a read gives a value as it is.
 func (t *trial) takes(read access, key value.Value) bool {
-	path := t.path(read, key)
-	for i, state := range planted(t.initial, path, first) {
-		isAltered := func(m value.Value) bool { return t.alters(planted(t.initial, path, m)[i:i+1], read, key, m) }
-		if t.gives([]value.Value{state}, read, key, first) && !slices.ContainsFunc(t.named(read), isAltered) {
-			return true
-		}
-	}
-	return false
+	return t.gives(planted(t.initial, t.path(read, key), first), read, key, first)
 }
 
-// keeps reports whether a write can store each value as it is, or nothing.
+// keeps reports whether a write can store a value as it is, or nothing, or only count it.
 func (t *trial) keeps(write access, key value.Value) bool {
-	isAltered := func(m value.Value) bool {
-		return !slices.ContainsFunc(t.write(t.start(), write, key, m), func(state value.Value) bool {
-			return value.Equal(state, t.initial) || contains(state, m)
-		})
+	return slices.ContainsFunc(t.write(t.start(), write, key, first), func(state value.Value) bool {
+		return value.Equal(state, t.initial) || contains(state, first) || t.counts(write, key, state)
+	})
+}
+
+// counts reports whether a write that leads to the state once adds to an integer, and a second write adds the same.
+func (t *trial) counts(write access, key, once value.Value) bool {
+	cellOf := func(state value.Value) value.Value {
+		for _, k := range t.path(write, key) {
+			state, _ = state.Get(k)
+		}
+		return state
 	}
-	return !slices.ContainsFunc(append(t.named(write), first), isAltered)
+	return slices.ContainsFunc(t.write([]value.Value{once}, write, key, second), func(twice value.Value) bool {
+		a, b, c := cellOf(t.initial), cellOf(once), cellOf(twice)
+		return a.IsInt() && b.IsInt() && c.IsInt() && b.Int()-a.Int() == c.Int()-b.Int()
+	})
 }
 
 // planted lists the ways to put m into the part of v at path: in its place, as its only element, or in one of its fields.

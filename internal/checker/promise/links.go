@@ -17,11 +17,8 @@ func (t *trial) judgeMailbox(read access, key value.Value) {
 		if !a.isOwn() && !read.isOwn() {
 			continue
 		}
-		if !t.carries(key, a, read) {
-			changed := t.linkPromise(a, read, "changed messages", "changes a message or looks into it",
-				"let the macro keep messages as they are, and the steps do the rest")
-			changed.isUnsound = true
-			t.require(false, a, changed)
+		if !t.gives(t.write(t.start(), a, key, first), read, key, first) {
+			t.failsToCarry(read, a)
 			continue
 		}
 		b := slices.IndexFunc(senders, func(b access) bool { return b.node != a.node && b.isLikelyTo(key) })
@@ -29,8 +26,8 @@ func (t *trial) judgeMailbox(read access, key value.Value) {
 			t.require(t.overtakes(key, a, senders[b], read), a,
 				t.linkPromise(a, read, "order of senders", "keeps one order across all senders", "let the macro keep a queue for each sender"))
 		}
-		t.require(!t.merges(key, a, read), a,
-			t.linkPromise(a, read, "equal messages", "makes one message of two equal ones", "let the macro keep a bag"))
+		t.require(!t.merges(key, a, read) && !t.mindsRepeats(key, a, read), a,
+			t.linkPromise(a, read, "equal messages", "drops or holds up a message that equals an earlier one", "let the macro keep a bag"))
 		if t.Kind == layout.KindLink {
 			loss := t.linkPromise(a, read, "loss", "loses no message", `let its write drop the message; or set kind = "reliable-link"`)
 			loss.isLiveness = t.overtakes(key, a, a, read)
@@ -83,12 +80,6 @@ func (t *trial) judgeToggle(a access, key value.Value) {
 	}
 }
 
-// carries reports whether a message can be read just as a sent it, whatever is in it.
-func (t *trial) carries(key value.Value, a, read access) bool {
-	isAltered := func(m value.Value) bool { return t.alters(t.write(t.start(), a, key, m), read, key, m) }
-	return t.gives(t.write(t.start(), a, key, first), read, key, first) && !slices.ContainsFunc(t.named(a, read), isAltered)
-}
-
 // overtakes reports whether a message that b sends can be read before one that a sent earlier.
 // If they are different nodes, the earlier message must still be there afterwards.
 func (t *trial) overtakes(key value.Value, a, b, read access) bool {
@@ -104,6 +95,29 @@ func (t *trial) overtakes(key value.Value, a, b, read access) bool {
 func (t *trial) merges(key value.Value, a, read access) bool {
 	once := t.read(t.write(t.write(t.start(), a, key, first), a, key, first), read, key, first)
 	return len(once) > 0 && len(t.read(once, read, key, first)) == 0
+}
+
+// mindsRepeats reports whether three messages that get through if they differ do not if some are equal.
+func (t *trial) mindsRepeats(key value.Value, a, read access) bool {
+	if !t.carriage.compares() {
+		return false
+	}
+	getThrough := func(atOnce int, messages ...value.Value) bool {
+		states := t.start()
+		for some := range slices.Chunk(messages, atOnce) {
+			for _, m := range some {
+				states = t.write(states, a, key, m)
+			}
+			for _, m := range some {
+				states = t.read(states, read, key, m)
+			}
+		}
+		return len(states) > 0
+	}
+	return slices.ContainsFunc([]int{1, 2, 3}, func(n int) bool {
+		return getThrough(n, first, second, third) && (!getThrough(n, first, first, first) ||
+			!getThrough(n, first, first, second) || !getThrough(n, first, second, first) || !getThrough(n, first, second, second))
+	})
 }
 
 // drops reports whether a message can be gone as soon as it is sent.

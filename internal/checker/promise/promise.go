@@ -3,7 +3,7 @@
 // A macro can keep its variable in any shape, so it is judged by running it from its initial value: a message
 // must be read as it was written and in the orders of a real link, a detector must be able to suspect a live node,
 // and so on. Each compiled access through such a macro must pass the trial of its view. One that has no trial,
-// or whose trial cannot be set up, counts as a promise.
+// or whose trial cannot be set up, counts as a promise. So does a macro whose text may treat some messages unlike others.
 package promise
 
 import (

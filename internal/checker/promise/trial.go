@@ -14,33 +14,39 @@ import (
 // maxStarts bounds the initial values that are tried for one resource.
 const maxStarts = 256
 
-// The messages of a trial. A macro can do nothing with them but keep and compare them.
+// The messages of a trial. They stand for any, since a macro may only carry them.
 var (
 	first  = value.Model("first")
 	second = value.Model("second")
+	third  = value.Model("third")
 )
 
 // trial is one resource whose macros are being judged.
 type trial struct {
 	*layout.Resource
-	design    *ir.Design
-	machine   *eval.Machine
-	accesses  []access
-	reached   map[diag.Pos]bool         // the statements of those
-	constants map[ir.Stmt][]value.Value // what named has found
-	initial   value.Value
+	design   *ir.Design
+	machine  *eval.Machine
+	accesses []access
+	reached  map[diag.Pos]bool // the statements of those
+	carriage *carriage         // nil unless the resource has messages
+	starts   []value.Value     // the variable's initial values
+	initial  value.Value       // the one that is being tried
 	outcome
 }
 
 // judge tries each access from each initial value.
 func (t *trial) judge() {
-	t.constants = map[ir.Stmt][]value.Value{}
 	starts, err := t.machine.Initials(t.Var)
 	if err != nil || len(starts) > maxStarts {
 		for _, a := range t.accesses {
 			t.untried(a, "its initial values cannot be evaluated by themselves, or are too many")
 		}
 		return
+	}
+	t.starts = starts
+	if t.hasMessages() {
+		t.carriage = t.findCarriage()
+		t.carriage.judge()
 	}
 	for _, start := range starts {
 		t.initial = start
@@ -49,6 +55,8 @@ func (t *trial) judge() {
 		}
 	}
 }
+
+func (t *trial) hasMessages() bool { return t.Kind.IsLink() || t.Kind == layout.KindExternal }
 
 // judgeAccess runs the trial of a's view. Each way through it must end in a trial, or in untried.
 func (t *trial) judgeAccess(a access) {
@@ -111,6 +119,28 @@ func (t *trial) require(passed bool, a access, p Promise) {
 	}
 }
 
+// changes notes that the macro of a does more with a message than the real resource, which only carries it.
+func (t *trial) changes(a access, how string) {
+	hint := "let the macro only store messages and give them back, and the steps do the rest"
+	if t.Kind.IsLink() {
+		hint = fmt.Sprintf("map it via %s, which EXTENDS Instep gives, with the initial value Links(ids); or %s", t.Kind.Traits().Views[0], hint)
+	}
+	t.require(false, a, Promise{
+		Name: "changed messages", isUnsound: true, Hint: hint,
+		Message: fmt.Sprintf("the macro %s %s, so no check has explored what %s really does", a.view.Macro, how, t.Var.Short),
+	})
+}
+
+// failsToCarry notes that a message did not get through the macros of some accesses as it was.
+func (t *trial) failsToCarry(accesses ...access) {
+	accesses = slices.DeleteFunc(accesses, func(a access) bool { return !a.isOwn() })
+	if i := slices.IndexFunc(accesses, access.readsOthers); i >= 0 {
+		t.untried(accesses[i], "its macro reads another variable")
+		return
+	}
+	t.changes(accesses[0], "does not pass a message on as it is")
+}
+
 // untried notes that a cannot be tried, unless its macro is a standard one.
 func (t *trial) untried(a access, reason string) {
 	if !a.isOwn() {
@@ -150,42 +180,6 @@ func (t *trial) lacksConstant() (lacks bool) {
 		ir.ReachStmts(model, visit)
 	}
 	return lacks
-}
-
-// named lists the constants with which the macros of some accesses compare anything. One that keeps an opaque message can still change these.
-func (t *trial) named(accesses ...access) (all []value.Value) {
-	for _, a := range accesses {
-		if _, isKnown := t.constants[a.stmt]; !isKnown && a.isOwn() {
-			t.constants[a.stmt] = t.constantsOf(a)
-		}
-		all = append(all, t.constants[a.stmt]...)
-	}
-	return all
-}
-
-func (t *trial) constantsOf(a access) (all []value.Value) {
-	_, model := ir.Access(a.stmt)
-	ir.ReachStmts(model, func(e *ir.Expr) {
-		if e.Op != ir.OpEq && e.Op != ir.OpNe && e.Op != ir.OpIn && e.Op != ir.OpNotIn {
-			return
-		}
-		for _, side := range e.Args {
-			v := t.constant(side, a)
-			if v.IsNone() {
-				continue
-			}
-			all = append(all, v)
-			if v.Kind() == value.KindSet {
-				all = append(all, v.Items()[:min(v.Len(), 8)]...)
-			}
-		}
-	})
-	return all
-}
-
-// alters reports whether a read gives something in one of the states, but never the message that waits there.
-func (t *trial) alters(states []value.Value, read access, key, message value.Value) bool {
-	return !t.gives(states, read, key, message) && len(t.run(states, read, key, message, func(value.Value) bool { return true })) > 0
 }
 
 // write gives the states after a value is written in one of the given states.

@@ -43,8 +43,10 @@ func (g gated) holes(t *testing.T) string {
 	for name, text := range map[string]string{
 		"other.cfg": safe + g.otherConfig,
 		"M.tla": fmt.Sprintf(`---- MODULE M ----
-EXTENDS Integers, Sequences, Instep
+EXTENDS Integers, Sequences, Bags, Instep
 CONSTANT Size
+RECURSIVE Last(_)
+Last(s) == IF Len(s) = 1 THEN s[1] ELSE Last(Tail(s))
 Same(m) == m
 Stamp(m) == [m EXCEPT !.from = 1]
 (* --mpcal M {
@@ -104,8 +106,35 @@ func TestAnOwnMacroIsAHoleUnlessItPassesATrial(t *testing.T) {
 			declare: `x = [n \in 1..Size |-> <<>>]`, step: `if (Size = 2) { x[2] := [from |-> 0]; }; hear: got := x[self]`, write: stamp,
 			otherConfig: "CONSTANT Size = 3", want: changed,
 		},
-		"one message": {write: `yield Append($variable, IF $value \in {5} THEN 6 ELSE $value);`, want: changed},
-		"two keys":    {keys: "[_][_]", declare: `x = [n \in 1..2 |-> ` + boxes + `]`, step: `x[2][1] := 1; hear: got := x[self][1]`, want: untried},
+		"one message":                {write: `yield Append($variable, IF $value \in {5} THEN 6 ELSE $value);`, want: changed},
+		"members of a set":           {write: `yield Append($variable, IF $value \in 0..99 THEN (IF $value > 10 THEN 10 ELSE $value) ELSE $value);`, want: changed},
+		"members of an infinite set": {write: `yield Append($variable, IF $value \in Int \ Nat THEN 0 ELSE $value);`, want: changed},
+		"a dropped message":          {write: `yield IF $value = 0 THEN $variable ELSE Append($variable, $value);`, want: changed},
+		"a message that waits":       {read: `await $variable # <<0>>; ` + fmt.Sprintf(take, "m"), want: changed},
+		"a filter":                   {write: `yield SelectSeq(Append($variable, $value), LAMBDA m : m \notin {<<>>});`, want: changed},
+		"a filter in the initial value": {
+			declare: `x = [n \in 1..2 |-> [q |-> <<>>, banned |-> {0}]]`,
+			read:    `await $variable.q # <<>>; with (m = Head($variable.q)) { $variable.q := Tail($variable.q); yield m; }`,
+			write:   `await $value \notin $variable.banned; yield [$variable EXCEPT !.q = Append(@, $value)];`, want: changed,
+		},
+		"a filter by way of another variable": {
+			declare: `last = 1, x = ` + boxes, write: `if ($variable # <<>>) { await last # 0; }; last := $value; ` + keep, want: changed,
+		},
+		"a stamp on the third message": {write: `if (Len($variable) = 2) { ` + stamp + ` } else { ` + keep + ` }`, want: changed},
+		"the least message": {
+			read:  `await $variable # <<>>; with (m = CHOOSE m \in DOMAIN $variable : TRUE) { $variable := $variable (-) SetToBag({m}); yield m; }`,
+			write: `yield $variable (+) SetToBag({$value});`, want: changed + ", equal messages",
+		},
+		"a repeat that waits": {write: `await \A i \in DOMAIN $variable : $variable[i] # $value; ` + keep, want: "equal messages"},
+		"a bag": {
+			read:  `with (m \in BagToSet($variable)) { $variable := $variable (-) SetToBag({m}); yield m; }`,
+			write: `await BagCardinality($variable) < 9; yield $variable (+) SetToBag({$value});`,
+		},
+		"a recursive operator":        {read: `await $variable # <<>>; with (m = Last($variable)) { $variable := SubSeq($variable, 1, Len($variable) - 1); yield m; }`},
+		"a count":                     {declare: `cnt = 0, x = ` + boxes, write: `cnt := cnt + 1; ` + keep},
+		"a sum and an assertion":      {declare: `sum = 0, x = ` + boxes, write: `assert $value.from = 0; if ($value.from >= 0) { sum := sum + $value.from; }; ` + keep},
+		"a wait for another variable": {declare: `up = TRUE, x = ` + boxes, read: `await up; ` + fmt.Sprintf(take, "m"), want: untried},
+		"two keys":                    {keys: "[_][_]", declare: `x = [n \in 1..2 |-> ` + boxes + `]`, step: `x[2][1] := 1; hear: got := x[self][1]`, want: untried},
 
 		"a port":   {settings: `kind = "port"`, step: ask, want: untried},
 		"a boot":   {settings: `kind = "boot"`, step: ask, read: `yield "intact";`, want: untried},
@@ -119,8 +148,17 @@ func TestAnOwnMacroIsAHoleUnlessItPassesATrial(t *testing.T) {
 		"an external that clamps":         {settings: `kind = "external"`, step: ask, declare: requests, read: clamp, want: changed},
 		"an input that changes one value": {settings: input, step: ask, declare: requests, read: fmt.Sprintf(take, "IF m = -5 THEN 0 ELSE m"), want: changed},
 		"an input with one slot":          {settings: input, step: ask, declare: `x = [n \in 1..2 |-> "a"]`, read: `await $variable # "none"; with (m = $variable) { $variable := "none"; yield m; }`},
-		"an output":                       {settings: output, step: `x[self] := [from |-> 0]`},
-		"an output that stamps":           {settings: output, step: `x[self] := [from |-> 0]`, write: stamp, want: changed},
+		"an input with one request":       {settings: input, step: ask, declare: flags, read: `await $variable; $variable := FALSE; with (v \in 1..Size) { yield v; }`},
+		"an input with new requests": {
+			settings: input, step: ask, declare: `x = [n \in 1..2 |-> {}]`, read: `with (v \in (1..3) \ $variable) { $variable := $variable \cup {v}; yield v; }`,
+		},
+		"an input that keeps one value out": {settings: input, step: ask, declare: `x = [n \in 1..2 |-> <<1, -5>>]`, read: `await $variable # <<>> /\ Head($variable) # -5; ` + fmt.Sprintf(take, "m"), want: changed},
+		"an output that keeps a constant":   {settings: output, step: `x[self] := 5`, declare: zeros, write: `yield 1;`, want: changed},
+		"an output that counts":             {settings: output, step: `x[self] := 1`, declare: zeros, write: `yield $variable + 1;`},
+		"an output with one slot":           {settings: output, step: `x[self] := 1`, declare: zeros, write: `await $variable = 0; yield $value;`},
+		"an output that drops one value":    {settings: output, step: `x[self] := 1`, declare: zeros, write: `yield IF $value = 0 THEN $variable ELSE $value;`, want: changed},
+		"an output":                         {settings: output, step: `x[self] := [from |-> 0]`},
+		"an output that stamps":             {settings: output, step: `x[self] := [from |-> 0]`, write: stamp, want: changed},
 
 		"a timer with a check's budget": {
 			settings: `kind = "timer"`, step: ask, declare: `x = [n \in 1..2 |-> Size - 2]`,

@@ -1,0 +1,82 @@
+package coverage_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"instep/internal/checker/check"
+	"instep/internal/model/project"
+)
+
+const twoBoots = `---- MODULE M ----
+EXTENDS Integers, TLC, Instep
+Either(n) == {Boots({n}), n :> [state |-> "blank", armed |-> FALSE]}
+(* --mpcal M {
+    archetype Node(ref boot[_]) variables seen = "nothing"; { look: seen := boot[self]; }
+    variables left \in Either(1), right \in Either(2);
+    process (A = 1) == instance Node(ref left[_]) mapping @1[_] via Boot;
+    process (B = 2) == instance Node(ref right[_]) mapping @1[_] via Boot;
+} *)
+Safe == left[1].armed = FALSE
+LeftBlank == left[1].state = "blank"
+RightBlank == right[2].state = "blank"
+SomeBlank == LeftBlank \/ RightBlank
+Shallow == TLCGet("level") < 9
+Brief == TLCGet("duration") < 999
+LeftNew == Spec /\ LeftBlank
+RightNew == Spec /\ RightBlank
+====`
+
+func TestOneInitialStateMustHaveEveryBootFounded(t *testing.T) {
+	const both = "founding of left, founding of right"
+	for configs, want := range map[string]string{
+		"SPECIFICATION Spec":                            "",
+		"CONSTRAINTS Shallow Brief":                     "",
+		"SPECIFICATION LeftNew, SPECIFICATION Spec":     "",
+		"SPECIFICATION LeftNew":                         both,
+		"CONSTRAINT SomeBlank":                          both,
+		"SPECIFICATION LeftNew, SPECIFICATION RightNew": both,
+	} {
+		files := map[string]string{"M.tla": twoBoots}
+		for i, config := range strings.Split(configs, ", ") {
+			name := fmt.Sprintf("c%d.cfg", i)
+			files[name] = config + "\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n"
+			files[project.FileName] += fmt.Sprintf("[[check]]\nconfig = %q\n", name)
+		}
+		got, err := foundings(t, files)
+		if err != nil || strings.Join(got, ", ") != want {
+			t.Errorf("with %s the holes are %q, and not %q: %v", configs, got, want, err)
+		}
+	}
+}
+
+// foundings names the holes of that kind in a design.
+func foundings(t *testing.T, files map[string]string) (names []string, err error) {
+	dir := t.TempDir()
+	for name, text := range files {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			return nil, err
+		}
+	}
+	p, err := project.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	report, err := check.All(t.Context(), p, check.Plan(p), check.Options{})
+	if err != nil {
+		return nil, err
+	}
+	found, err := report.Cover(p, p.Production(nil))
+	if err != nil {
+		return nil, err
+	}
+	for _, hole := range found.Holes {
+		if strings.HasPrefix(hole.Name, "founding") {
+			names = append(names, hole.Name)
+		}
+	}
+	return names, nil
+}
