@@ -1,6 +1,6 @@
 # The gate counted a founded start that no check took
 
-Found twice by an independent tester (a model) of the hole `founding of NAME`.
+Found twice by an independent tester (a model) of [the hole `founding of NAME`](bug-a-model-that-only-starts-blank-passes-the-gate.md).
 
 - **How it showed.** A boot was declared as founded or blank, and the only specification chose blank. In another design, each of two boots started founded only in a check in which the other was blank. Both were built, and the real cluster broke an invariant.
 - **Cause.** The gate looked at each variable's declaration by itself.
