@@ -49,6 +49,9 @@ Min(a, b) == IF a < b THEN a ELSE b
 Max(a, b) == IF a > b THEN a ELSE b
 Lowest(nodes) == CHOOSE p \in nodes : \A q \in nodes : p <= q
 
+(* The first of some nodes that follows n, going round the group. *)
+Following(n, nodes) == ((n + Lowest({(p - n) % Replicas : p \in nodes}) - 1) % Replicas) + 1
+
 (* nonces[p] is 0 if p spoke as a sure node. *)
 Quorum(nodes, nonces, blanks) ==
     \/ Cardinality({p \in nodes : nonces[p] = 0}) >= Majority

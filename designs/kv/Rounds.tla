@@ -85,6 +85,7 @@ EXTENDS Entries
     }
 
     \* Clients are kept waiting, and not told "unknown", while entries are being applied or are still on their way.
+    \* A draining leader's heir may be draining too, so the lead goes round the group, and never straight back.
     macro Beat() {
         await role = "leader" /\ ~resting;
         await Expired(beat);
@@ -101,7 +102,7 @@ EXTENDS Entries
             if (heir # 0) {
                 grace := grace - 1;
                 if (grace = 0) { heir := 0; };
-            } else if (draining /\ fit # {}) { NameHeir(Lowest(fit)); };
+            } else if (draining /\ fit # {}) { NameHeir(Following(self, fit)); };
         };
         silent := [p \in Node |-> IF p = self THEN 0 ELSE Min(silent[p] + 1, DeadBeats)];
         crowded := {p \in crowded : silent[p] < DeadBeats};

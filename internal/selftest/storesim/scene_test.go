@@ -18,23 +18,12 @@ func TestScenes(t *testing.T) {
 	for _, scene := range []string{"kill", "kill-follower", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
 		"rest-when-busy", "deposed-leader", "lead-again", "slow-elections", "failovers", "unsure-majority",
 		"busy-trouble", "busy-kill", "busy-faults",
-		"delay", "loss", "slow-disk", "no-clients", "slow-first-node", "parted-first-node"} {
+		"delay", "loss", "slow-disk", "no-clients", "drain-two", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
 			play(t, binary, scene)
 		})
 	}
-	t.Run("drain-two", func(t *testing.T) {
-		t.Parallel()
-		said, err := exec.CommandContext(t.Context(), binary, "-scene", "drain-two", "-first", strconv.Itoa(*first)).CombinedOutput()
-		if !bytes.Contains(said, []byte("pass a lead to each other")) {
-			must(t, err)
-		}
-		if err != nil {
-			err = fmt.Errorf("%s", said)
-		}
-		known.Issue(t, "two-draining-nodes-pass-the-lead-to-each-other", err)
-	})
 	for _, scene := range []string{"slow-writes", "slow-failover"} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
