@@ -161,17 +161,23 @@ func (m *model) excused(e *ir.Expr, known constants) *ir.Expr {
 	}
 	taken := changing(e.Args[1], e.Args[0])
 	timers := op(ir.OpBigUnion, unionOf(m.overActors(ir.OpMap, all, m.timersOf)))
+	restarts := slices.ContainsFunc(all, func(a actors) bool { return len(m.steady.restarted[a.role]) > 0 })
 	owed := over(ir.OpForall, m.call("SteadyGroups", timers), func(group *ir.Expr) *ir.Expr {
 		disabled := m.mayBeDisabled(taken, all, group)
 		ways := []*ir.Expr{infinitelyOften(disabled), e}
 		if e.Op == ir.OpSF {
 			ways = []*ir.Expr{op(ir.OpEventually, op(ir.OpAlways, disabled)), infinitelyOften(taken)}
 		}
-		if slices.ContainsFunc(all, func(a actors) bool { return len(m.steady.restarted[a.role]) > 0 }) {
+		if restarts {
 			ways = append(ways, over(ir.OpExists, group, func(timer *ir.Expr) *ir.Expr { return m.keptPutOff(taken, all, timer) }))
 		}
 		return anyOf(ways...)
 	})
+	if restarts && e.Op == ir.OpSF {
+		owed = op(ir.OpAnd, owed, over(ir.OpForall, timers, func(timer *ir.Expr) *ir.Expr {
+			return op(ir.OpOr, op(ir.OpNot, m.keptPassedOver(taken, all, timer)), infinitelyOften(taken))
+		}))
+	}
 	owed.Pos = e.Pos
 	return owed
 }
@@ -180,11 +186,16 @@ func (m *model) excused(e *ir.Expr, known constants) *ir.Expr {
 func anyStepOf(n *node) *ir.Expr {
 	var steps []*ir.Expr
 	for _, p := range n.role.Processes {
-		for _, step := range p.Steps {
-			steps = append(steps, &ir.Expr{Op: ir.OpStep, Pos: step.Pos, Step: step, Args: []*ir.Expr{n.idOf(p)}})
-		}
+		steps = append(steps, stepsOf(p, n.idOf(p))...)
 	}
 	return anyOf(steps...)
+}
+
+// stepsOf lists the actions of the instance of p that has the id.
+func stepsOf(p *ir.Process, id *ir.Expr) []*ir.Expr {
+	return each(p.Steps, func(step *ir.Step) *ir.Expr {
+		return &ir.Expr{Op: ir.OpStep, Pos: step.Pos, Step: step, Args: []*ir.Expr{id}}
+	})
 }
 
 // stepState is the tuple of the variables by which one step is told from another.
@@ -212,6 +223,32 @@ func (m *model) keptPutOff(action *ir.Expr, all []actors, timer *ir.Expr) *ir.Ex
 	moves := op(ir.OpAnd, anyOf(m.overActors(ir.OpExists, all, anyStepOf)...), op(ir.OpNot, action), onTheWayTo(op(ir.OpPrime, state)))
 	// The model of a restart changes nothing, so the step that has it may be a stuttering one.
 	return op(ir.OpOr, infinitelyOften(changing(moves, state)), infinitelyOften(onTheWayTo(state)))
+}
+
+// keptPassedOver says that steps which need timer's expiry are taken again and again where that alone enables action.
+// However often the timer is restarted in between, action then has its chances.
+func (m *model) keptPassedOver(action *ir.Expr, all []actors, timer *ir.Expr) *ir.Expr {
+	state := m.stepState()
+	alone := op(ir.OpSet, timer)
+	needsExpiry := anyOf(m.overActors(ir.OpExists, all, func(n *node) *ir.Expr {
+		without := over(ir.OpExists, op(ir.OpSet, op(ir.OpPrime, state)), func(next *ir.Expr) *ir.Expr {
+			possible := op(ir.OpEnabled, op(ir.OpAnd, anyStepOf(n), op(ir.OpEq, op(ir.OpPrime, state), next)))
+			return m.suppose(supposition(n, tuple(), alone, false), possible)
+		})
+		return op(ir.OpAnd, op(ir.OpIn, timer, m.timersOf(n)), anyStepOf(n), op(ir.OpNot, without), op(ir.OpNot, m.anyStepBut(n)))
+	})...)
+	return infinitelyOften(changing(op(ir.OpAnd, needsExpiry, op(ir.OpNot, m.mayBeDisabled(action, all, alone))), state))
+}
+
+// anyStepBut is the action in which a process that is not on n takes a step. Faults have budgets, and so are in no cycle.
+func (m *model) anyStepBut(n *node) *ir.Expr {
+	return anyOf(each(m.Processes, func(p *ir.Process) *ir.Expr {
+		ids := p.IDs
+		if slices.Contains(n.role.Processes, p) {
+			ids = op(ir.OpMinus, ids, op(ir.OpSet, n.idOf(p)))
+		}
+		return over(ir.OpExists, ids, func(id *ir.Expr) *ir.Expr { return anyOf(stepsOf(p, id)...) })
+	})...)
 }
 
 // canRestart says that a step to the state next can restart timer, while those of unexpired say FALSE.
