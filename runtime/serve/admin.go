@@ -188,6 +188,11 @@ func (s *server) wouldBeRevived() bool {
 const answerLinger = drainLinger / 10
 
 func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
+	return s.restartAfter(ctx, answerLinger)
+}
+
+// restartAfter drains the host, for some time at least, and then starts it again.
+func (s *server) restartAfter(ctx context.Context, least time.Duration) (bool, error) {
 	if err := s.checkRestart(); err != nil {
 		return false, err
 	}
@@ -209,6 +214,6 @@ func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
 		}
 		s.again = s.again || s.drain == nil
 		s.startDrain(timeout)
-		s.drain.stopAt = max(s.drain.stopAt, s.config.Net.Now()+answerLinger)
+		s.drain.stopAt = max(s.drain.stopAt, s.config.Net.Now()+least)
 	})
 }

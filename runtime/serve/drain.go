@@ -16,6 +16,8 @@ const (
 	// drainLinger is how long a host goes on redirecting clients after it was last in use.
 	drainLinger = time.Second
 	drainCheck  = drainLinger / 20
+	// drainLapse is how long a host drains at a tool's order, which leaves the tool the time to fence it.
+	drainLapse = 10 * time.Second
 )
 
 // drain is a host's wait to be out of use. It is in use while a node of it leads, and also while
@@ -32,6 +34,7 @@ func (s *server) startDrain(timeout time.Duration) {
 	now := s.config.Net.Now()
 	if s.drain != nil {
 		s.drain.giveUpAt = min(s.drain.giveUpAt, now+timeout)
+		s.drain.stopAt = min(s.drain.stopAt, now+drainLinger)
 		return
 	}
 	clients := s.clients()
@@ -56,7 +59,7 @@ func (s *server) drained() bool {
 	clients := s.clients()
 	leads := slices.ContainsFunc(s.host.Nodes(), func(n host.NodeReport) bool { return n.Status.Role == port.Leader })
 	if now < d.giveUpAt && (leads || clients.Owed > 0 || clients.Requests != d.requests || clients.Buffered != d.buffered) {
-		d.stopAt = now + drainLinger
+		d.stopAt = max(d.stopAt, now+drainLinger)
 	}
 	d.checkAt = now + drainCheck
 	d.requests = clients.Requests

@@ -48,6 +48,12 @@ func (s *server) order(ctx context.Context, order admin.Order) (accepted bool, e
 	if !takes {
 		return false, fmt.Errorf("the design declares no order %q", order.Op)
 	}
+	if order.Op == declare.Drain {
+		// Only a restart ends a node's drain, and the tool may die at any moment. So the host sees to that, or refuses.
+		if _, err := s.restartAfter(ctx, drainLapse); err != nil {
+			return false, err
+		}
+	}
 	s.config.Log.Info("order", "node", order.Node, "op", order.Op)
 	reply, err := s.call(ctx, o.caller, body)
 	return err == nil && o.book.Accepted(reply), err

@@ -237,6 +237,7 @@ func (f *Folder) refuseLiveMajority(ctx context.Context, leaving []int) error {
 
 // relieve has those of some hosts that still answer hand over their groups, so that fencing them cuts off no
 // request. It is a courtesy: they are fenced all the same if they cannot, or if their design takes no such order.
+// A host that takes the order restarts some seconds later, so it leads again if it was never fenced.
 func (f *Folder) relieve(ctx context.Context, hosts []int) {
 	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
 	defer cancel()

@@ -10,10 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/selftest/porttest"
+	"instep/runtime/declare"
 )
 
 // fleet is one group, with a folder for each machine and one for the operator.
@@ -231,4 +234,27 @@ func TestAnOldMachinesFolderNeverGetsTheNextSecret(t *testing.T) {
 	_, err = f.file(2).Replace(t.Context(), moves)
 	requireRefusal(err)
 	requireRefusal(f.file(2).FinishRotation(t.Context()))
+}
+
+// A replace that is interrupted after the handover has done just this.
+func TestANodeThatWasRelievedAndNotReplacedLeadsAgain(t *testing.T) {
+	t.Parallel()
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
+	expect(t, connect(t, f), "set a 1", "OK")
+	f.relieve(t.Context(), []int{0})
+	if n := f.Status(t.Context()).Nodes[0]; n.Role == RoleLeader || n.Well() {
+		t.Errorf("the relieved node is shown as %+v", n)
+	}
+	since := time.Now()
+	eventually(t, "it kept the lead for a second", func() bool {
+		nodes := f.Status(t.Context()).Nodes
+		if !nodes[0].Serving {
+			since = time.Now()
+			for _, n := range nodes[1:] {
+				_, _ = f.admin.Order(t.Context(), admin.Order{Node: n.ID, Op: declare.Move, N: 1}) // only a leader obeys
+			}
+		}
+		return nodes[0].Serving && time.Since(since) > time.Second
+	})
+	expect(t, connect(t, f), "get a", "1")
 }
