@@ -25,7 +25,7 @@ whether the copy was of a running or of a stopped cluster. A reboot without a co
 | --- | --- |
 | The kernel's boot id | It changes in a power cut too. Where it has not changed, the witness already shows the loss. |
 | The inode's number | Some file systems do not keep it over a reboot, and a copy may get the number that the original has freed. |
-| The time of the inode's last change | `chown` and `chmod` move it too. So a copy that is written over the receipt in place is not seen. |
+| The time of the inode's last change | `chown` and `chmod` move it too. A copy that is written over the receipt in place is seen by [its seal](bug-a-backup-written-over-its-folder-passes.md). |
 | A second receipt outside the folder | A new disk lacks it, and a snapshot takes it back. |
 
 A folder that has only been moved cannot be told from an old copy, so it costs a refusal or a gap too, unless the operator leaves out the receipts. The first version refused only a copy of a running host, and a stopped one still repeated a ticket.

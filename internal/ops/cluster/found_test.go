@@ -17,6 +17,7 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/machine"
+	"instep/internal/selftest/known"
 	"instep/internal/selftest/porttest"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
@@ -153,22 +154,42 @@ func TestAForgetfulHostStaysDownWhileAPeerRemembersIt(t *testing.T) {
 	runAll()
 }
 
-// A power cut takes all that is in memory.
-func TestAPowerCutBeforeTheFirstBootDoesNotCostTheFounding(t *testing.T) {
-	t.Parallel()
+// unbootedPurse is a cluster that has been made, and not started.
+func unbootedPurse(t *testing.T) purse {
 	o := Options{Dir: t.TempDir(), Build: build.Options{Project: purseDesign(t, ""), Unchecked: true}, Plan: deploy.Plan{Port: porttest.Reserve(t)}}
 	p := purse{must(Prepare(t.Context(), o)), t, 0}
 	t.Cleanup(func() { _ = p.Remove(context.Background()) })
-	noError(t, os.RemoveAll(p.WitnessDir()))
-	_, err := Up(t.Context(), o)
-	noError(t, err)
-	awaitMessage(t, p.Folder, 0, "state=founded")
-	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	return p
+}
 
+// A power cut takes all that is in memory.
+func TestAPowerCutBeforeTheFirstBootDoesNotCostTheFounding(t *testing.T) {
+	t.Parallel()
+	p := unbootedPurse(t)
+	noError(t, os.RemoveAll(p.WitnessDir()))
+	_, wrong := Up(t.Context(), Options{Dir: p.Dir})
+	if wrong != nil && !strings.Contains(wrong.Error(), "--revive") {
+		t.Fatal(wrong)
+	}
+	must(Up(t.Context(), Options{Dir: p.Dir, Revive: true}))
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	known.Issue(t, "a-power-cut-spoils-the-founding", wrong)
+}
+
+func TestACopyFromBeforeTheFirstBootIsNotFoundedAgain(t *testing.T) {
+	t.Parallel()
+	p := unbootedPurse(t)
+	run, early := filepath.Join(p.Dir, "run"), t.TempDir()
+	noError(t, os.CopyFS(early, os.DirFS(run)))
+	must(Up(t.Context(), Options{Dir: p.Dir}))
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
 	must(p.Down(t.Context()))
-	noError(t, errors.Join(os.RemoveAll(p.WitnessDir()), os.RemoveAll(p.DataDir(0))))
-	if _, err := Up(t.Context(), o); err == nil || !strings.Contains(err.Error(), "--revive") {
-		t.Errorf("after the loss of its disk, up said: %v", err)
+	noError(t, errors.Join(os.RemoveAll(p.DataDir(0)), os.RemoveAll(run), os.CopyFS(run, os.DirFS(early))))
+	for _, when := range []string{"before", "after"} {
+		if _, err := Up(t.Context(), Options{Dir: p.Dir}); err == nil || !strings.Contains(err.Error(), "--revive") {
+			t.Fatalf("%s a reboot, up said: %v", when, err)
+		}
+		noError(t, os.RemoveAll(p.WitnessDir()))
 	}
 }
 

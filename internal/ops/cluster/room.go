@@ -7,10 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"instep/internal/engine/process/deploy"
-	"instep/internal/engine/process/machine"
 )
 
 // ownNames has patterns for all that a cluster may make, replace or delete in its folder.
@@ -33,17 +31,15 @@ func requireRoom(dir string) error {
 		return nil
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); isOwnName(name) && (name != "run" || !isOfFailedCreation(filepath.Join(dir, name))) {
+		if name := entry.Name(); isOwnName(name) && (name != "run" || !holdsOnlyLock(filepath.Join(dir, name))) {
 			return fmt.Errorf("%s has %s, which a cluster would take for its own; a new cluster needs a folder of its own", dir, name)
 		}
 	}
 	return err
 }
 
-// isOfFailedCreation reports whether run/ is as a command left it that failed to make a cluster.
-func isOfFailedCreation(run string) bool {
+// holdsOnlyLock reports whether run/ is as a command left it that failed to make a cluster.
+func holdsOnlyLock(run string) bool {
 	entries, err := os.ReadDir(run)
-	return err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		return entry.Name() != "tool" && !strings.Contains(entry.Name(), machine.UnbootedSuffix)
-	})
+	return err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "tool" })
 }

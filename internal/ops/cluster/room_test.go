@@ -37,7 +37,6 @@ func TestANewClusterTakesNoFileOfTheUsers(t *testing.T) {
 	o.Dir = t.TempDir()
 	keep(t, filepath.Join(o.Dir, "machines.toml"))
 	keep(t, filepath.Join(o.Dir, "run", "tool"))
-	keep(t, filepath.Join(o.Dir, "run", "host-0.1.unbooted"))
 	must(Prepare(t.Context(), o))
 	requireKept(t, filepath.Join(o.Dir, "machines.toml"))
 }

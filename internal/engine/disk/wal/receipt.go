@@ -45,15 +45,24 @@ func (r *Receipt) read() (*record.Receipt, error) {
 		return nil, nil
 	}
 	content, err := record.ReadFile(os.DirFS(filepath.Dir(r.file.Name())), filepath.Base(r.file.Name()))
-	if err != nil {
+	isBroken, unread := r.hasBrokenSeal()
+	if err := errors.Join(err, unread); err != nil {
 		return nil, fmt.Errorf("the log's receipt: %w", err)
 	}
-	return record.ReadReceipt(content), nil
+	found := record.ReadReceipt(content)
+	if found != nil && found.Birth != 0 && isBroken { // a release that notes no birth renews no seal
+		found.Birth = foreignBirth
+	}
+	return found, nil
 }
 
 // isCopyOf reports whether the file is known not to be the one to which a receipt was written.
 func (r *Receipt) isCopyOf(found *record.Receipt) bool {
-	return found != nil && found.Birth != 0 && r.birth != 0 && found.Birth != r.birth
+	return r != nil && isOfOtherFile(found, r.birth)
+}
+
+func isOfOtherFile(found *record.Receipt, birth uint64) bool {
+	return found != nil && found.Birth != 0 && birth != 0 && found.Birth != birth
 }
 
 // reset puts a receipt on every page, durably, since the log may have gone back. It never writes all at once.
@@ -66,12 +75,13 @@ func (r *Receipt) reset(flushed record.Receipt) error {
 			return err
 		}
 		if r.current > 0 {
-			if err := r.sync(); err != nil {
+			if err := r.file.Sync(); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	// The receipt now shows what a broken seal did, and no power cut may bring that seal back.
+	return errors.Join(r.reseal(), syncPath(filepath.Dir(r.file.Name())))
 }
 
 func (r *Receipt) write(flushed record.Receipt) error {
@@ -89,7 +99,7 @@ func (r *Receipt) sync() error {
 	if r == nil {
 		return nil
 	}
-	return r.file.Sync()
+	return errors.Join(r.file.Sync(), r.reseal())
 }
 
 // receipt names the end of the log.

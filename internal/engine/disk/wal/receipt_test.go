@@ -3,6 +3,7 @@ package wal_test
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
+	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -22,6 +24,18 @@ func rebooted(t *testing.T, folder string, needs wal.Need, blocks ...[]byte) err
 
 // restarted does the same with a given witness.
 func restarted(t *testing.T, folder, witness string, needs wal.Need, blocks ...[]byte) error {
+	return during(t, folder, witness, needs, func(l *wal.Log) (err error) {
+		for _, events := range blocks {
+			l.Begin(0)
+			l.Add(0, events)
+			err = errors.Join(err, l.End(), l.Flush())
+		}
+		return err
+	})
+}
+
+// during opens a log, uses it and closes it.
+func during(t *testing.T, folder, witness string, needs wal.Need, use func(*wal.Log) error) error {
 	disk, err := wal.OpenDir(folder, witness)
 	if err != nil {
 		t.Fatal(err)
@@ -39,12 +53,7 @@ func restarted(t *testing.T, folder, witness string, needs wal.Need, blocks ...[
 	if err != nil {
 		return err
 	}
-	for _, events := range blocks {
-		l.Begin(0)
-		l.Add(0, events)
-		err = errors.Join(err, l.End(), l.Flush())
-	}
-	return errors.Join(err, l.Close())
+	return errors.Join(use(l), l.Close())
 }
 
 func TestTheReceiptShowsAnOldDiskAfterAReboot(t *testing.T) {
@@ -166,6 +175,106 @@ func TestABootSaysThatItsWholeFolderIsACopy(t *testing.T) {
 	expect("a start that flushed nothing", true, rebooted(t, "data", wal.Need{}, event))
 	expect("a reboot of that", false, rebooted(t, "data", latest, event))
 	expect("a move without the receipt", false, os.Remove("receipt"), rebooted(t, "data", latest, event))
+}
+
+// backUp reads every file of the current folder, and gives a function that writes them back in place, and deletes the others.
+func backUp(t *testing.T) (restore func()) {
+	files := func() map[string][]byte {
+		found := map[string][]byte{}
+		if err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				found[name], err = os.ReadFile(name)
+			}
+			return err
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return found
+	}
+	saved := files()
+	time.Sleep(20 * time.Millisecond) // a file's birth is coarse
+	return func() {
+		var err error
+		for name := range files() {
+			if _, stays := saved[name]; !stays {
+				err = errors.Join(err, os.Remove(name))
+			}
+		}
+		for name, content := range saved {
+			err = errors.Join(err, os.WriteFile(name, content, 0o600))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestABackupThatIsWrittenOverItsFolderIsACopy(t *testing.T) {
+	latest := wal.Need{Latest: true}
+	flush := func(l *wal.Log) error {
+		l.Begin(0)
+		l.Add(0, []byte("a"))
+		return errors.Join(l.End(), l.Flush())
+	}
+	for when, lose := range map[string]func() error{
+		"before a start": func() error {
+			err := rebooted(t, "data", latest, []byte("a"))
+			defer backUp(t)()
+			return errors.Join(err, rebooted(t, "data", latest, []byte("b")))
+		},
+		"before a stop": func() error {
+			var restore func()
+			defer func() { restore() }()
+			return during(t, "data", filepath.Join(t.TempDir(), "witness"), latest, func(l *wal.Log) error {
+				restore = backUp(t)
+				return flush(l)
+			})
+		},
+		"some seconds before a kill": func() error {
+			var restore func()
+			home, err := os.Getwd()
+			defer func() {
+				t.Chdir(home)
+				restore()
+			}()
+			return errors.Join(err, during(t, filepath.Join(home, "data"), filepath.Join(t.TempDir(), "witness"), latest, func(l *wal.Log) error {
+				restore = backUp(t)
+				err := flush(l)
+				l.Tick(time.Minute)
+				_, late := l.Wait()
+				t.Chdir(t.TempDir()) // so that Close makes no file beside the receipt
+				return errors.Join(err, late)
+			}))
+		},
+	} {
+		t.Chdir(t.TempDir())
+		if err := lose(); err != nil {
+			t.Errorf("%s: %v", when, err)
+		} else if err := rebooted(t, "data", latest); !errors.Is(err, wal.ErrLostData) {
+			t.Errorf("a backup from %s gave %v", when, err)
+		} else if !nextBoot(t, "data").Copied {
+			t.Errorf("a backup from %s is not called a copy", when)
+		} else if err := errors.Join(rebooted(t, "data", wal.Need{}, []byte("c")), rebooted(t, "data", latest)); err != nil {
+			t.Errorf("once a backup from %s was accepted: %v", when, err)
+		}
+	}
+}
+
+func TestAFolderThatWasMovedDoesNotStartInItsOldPlace(t *testing.T) {
+	latest := wal.Need{Latest: true}
+	old, moved := t.TempDir(), t.TempDir()
+	t.Chdir(old)
+	err := errors.Join(rebooted(t, "data", latest, []byte("a")), os.CopyFS(moved, os.DirFS(old)))
+	t.Chdir(moved)
+	if err := errors.Join(err, os.Remove("receipt"), rebooted(t, "data", latest, []byte("b")), rebooted(t, "data", latest)); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(old)
+	var wrong error
+	if rebooted(t, "data", latest) == nil {
+		wrong = errors.New("the original starts without what its copy has flushed")
+	}
+	known.Issue(t, "a-moved-folders-original-still-starts", wrong)
 }
 
 func TestAReceiptOfVersion1HasNoBirth(t *testing.T) {

@@ -10,17 +10,14 @@ import (
 	"instep/internal/engine/process/deploy"
 )
 
-// A host's Ticket does not outlast a power cut. So a file in run/ also says that its founding has begun, and that it has not
-// booted since. A snapshot could bring that file back to one machine of many, so there it only lets the operator say --found again.
+// A host's Ticket does not outlast a power cut. So on a machine of several, a file in run/ says that its founding has begun, and
+// that it has not booted since. A copy or a snapshot can bring that file back, so it only lets the operator say --found again.
 
 // Ticket is the file that lets a host found its nodes, once. It is in memory, so no backup can bring it back.
 func (m Machine) Ticket(host int) string { return m.Witness(host) + ".found" }
 
-// UnbootedSuffix ends the name of that file in run/.
-const UnbootedSuffix = ".unbooted"
-
 func (m Machine) unbootedFile(host int) string {
-	return filepath.Join(m.Dir, "run", filepath.Base(m.Witness(host))+UnbootedSuffix)
+	return filepath.Join(m.Dir, "run", filepath.Base(m.Witness(host))+".unbooted")
 }
 
 // Found gives tickets to the hosts of a machine that has never run, or to those that an earlier founding did not get to boot.
@@ -34,23 +31,27 @@ func (m Machine) Found(machine string) error {
 	if len(hosts) == 0 || m.Revision > 1 {
 		return errors.New("the cluster has run before, and is founded only once; start without --found")
 	}
-	if err := errors.Join(m.PrepareWitnesses(), os.MkdirAll(filepath.Join(m.Dir, "run"), 0o700)); err != nil {
-		return err
+	err := m.PrepareWitnesses()
+	if err == nil && machine != "" {
+		err = m.noteUnbooted(hosts)
 	}
-	for _, host := range hosts {
-		if err := errors.Join(deploy.WriteFile(m.unbootedFile(host), nil, 0o600), os.WriteFile(m.Ticket(host), nil, 0o600)); err != nil {
-			return err
-		}
+	for i := 0; i < len(hosts) && err == nil; i++ {
+		err = os.WriteFile(m.Ticket(hosts[i]), nil, 0o600)
 	}
-	return deploy.SyncDir(m.Dir)
+	return err
+}
+
+func (m Machine) noteUnbooted(hosts []int) error {
+	err := os.MkdirAll(filepath.Join(m.Dir, "run"), 0o700)
+	for i := 0; i < len(hosts) && err == nil; i++ {
+		err = deploy.WriteFile(m.unbootedFile(hosts[i]), nil, 0o600)
+	}
+	return errors.Join(err, deploy.SyncDir(m.Dir))
 }
 
 // MayFound reports whether a starting host is to found its nodes.
 func (m Machine) MayFound(host int) (bool, error) {
 	_, err := os.Stat(m.Ticket(host))
-	if errors.Is(err, fs.ErrNotExist) && m.Hosts[host].Machine == "" {
-		_, err = os.Stat(m.unbootedFile(host))
-	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
