@@ -12,9 +12,9 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
         \* What the applied entries come to. The log makes it safe, so it forces no flush.
         applied = 0,        \* @lazy @status
         \* @type: Bytes -> Bytes;
-        table = <<>>,       \* @lazy
+        table = <<>>,       \* @lazy @confined
         \* No value in the table is larger than BulkyBytes, so Take need not look up the size of a reply.
-        slim = FALSE,       \* @lazy
+        slim = FALSE,       \* @lazy @confined
         \* Only within Execute.
         keysInWritten = {}, \* @ghost
         strayed = FALSE,

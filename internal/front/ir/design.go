@@ -79,6 +79,8 @@ type Marks struct {
 	Ghost bool
 	// Status (@status): the running node reports it under its name.
 	Status bool
+	// Confined (@confined): a block that is confined to it, and may end early, uses no variable without this mark.
+	Confined bool
 	// Type is the text of an `@type: ...;` comment, and TypePos is where it starts.
 	Type    string
 	TypePos diag.Pos

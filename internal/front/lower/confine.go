@@ -55,9 +55,45 @@ func (b *stepBuilder) guard(n *node, rest []*node, after string) {
 	c := &b.confined[len(b.confined)-1]
 	c.strayed = t.place
 	c.tests = map[ir.Stmt]bool{}
-	body, _ := b.untilStrayed(*c, b.collect(func() { b.list(rest, "") }))
+	body := b.collect(func() { b.list(rest, "") })
+	if c.variable != nil && c.variable.Confined {
+		b.refuseOthers(*c, body)
+	}
+	body, _ = b.untilStrayed(*c, body)
 	b.out = append(b.out, body...)
 	b.jump(n.Pos, after)
+}
+
+// refuseOthers refuses each variable that a node would use in body, unless it is marked @confined. A design
+// that undoes the block, or copies its outcome to another node, then has only those variables to take care of.
+func (b *stepBuilder) refuseOthers(c confinement, body []ir.Stmt) {
+	refused := varSet{}
+	ir.WalkStmts(body, func(s ir.Stmt) {
+		if _, binds := s.(*ir.Let); c.tests[s] || ir.OnlyObserves(s) && !binds {
+			return
+		}
+		for _, v := range variablesOf(s) {
+			if v.Confined || v.Ghost || v == c.strayed.Var || refused[v] {
+				continue
+			}
+			refused[v] = true
+			b.l.errorf(s.Position(), "this block is confined to %s, so it cannot use `%s`", c.variable.Short, v.Short).
+				Notef(c.call.Pos, "`Confine` is here").
+				Notef(diag.Pos{}, "keep it under a key of %s: what undoes or copies %[1]s would leave out a variable of its own", c.variable.Short)
+		}
+	})
+}
+
+// variablesOf lists the variables that s itself assigns or reads.
+func variablesOf(s ir.Stmt) []*ir.Var {
+	vars := ir.Mentions(ir.Operands(s)...)
+	if view, _ := ir.Access(s); view != nil {
+		return append(vars, view.Var)
+	}
+	if assign, ok := s.(*ir.Assign); ok {
+		return append(vars, assign.Var)
+	}
+	return vars
 }
 
 // untilStrayed makes whatever can follow one of c's tests depend on its passing, and reports whether body has such a test.

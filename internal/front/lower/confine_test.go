@@ -29,3 +29,34 @@ func TestConfineRefusesWhatItCannotJudgeInEveryState(t *testing.T) {
 		}
 	}
 }
+
+func TestConfineRefusesAVariableThatIsNotMarked(t *testing.T) {
+	for statement, want := range map[string]string{
+		`other := other + 1`: "cannot use `other`",
+		`other := 1`:         "cannot use `other`",
+		`for (i \in 1..2) { if (i = 2) { Set(other) } }`:   "cannot use `other`",
+		`either { skip } or { marked := 1 || other := 1 }`: "cannot use `other`",
+		`f["a"] := other`:                     "cannot use `other`",
+		`f["a"] := Other`:                     "cannot use `other`",
+		`with (x = other) { marked := x }`:    "cannot use `other`",
+		`if (other = 0) { f["a"] := 1 }`:      "cannot use `other`",
+		`out := 1`:                            "cannot use `sent`",
+		`marked := out`:                       "cannot use `sent`",
+		`f["a"] := marked; Set(marked)`:       "",
+		`assert other = 0; print other`:       "",
+		`if (other = 0) { history := other }`: "",
+		`with (x = before) { f["a"] := x }`:   "",
+	} {
+		opts, _ := writeChunk(t, fmt.Sprintf(`(* --mpcal M { define { Other == other } macro Set(v) { v := 1 }
+			mapping macro Plain { read { yield $variable } write { yield $value } }
+			archetype A(ref out, ref other) variables keys = {"a"}, strayed = FALSE,
+			f = "a" :> 0, marked = 0, \* @confined
+			history = 0; \* @ghost
+			{ l: with (before = other) { Confine(f, keys, strayed); %s }; m: other := 2 }
+			variables sent = 0, other = 0;
+			process (P = 1) == instance A(ref sent, ref other) mapping sent via Plain; } *)`+"\n", statement))
+		if _, err := Load(opts); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v", statement, err)
+		}
+	}
+}

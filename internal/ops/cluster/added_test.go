@@ -12,9 +12,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 // addedStore is the store with two commands of a user's. SAVE writes its key, and then one that only some bytes lead to.
@@ -69,20 +69,30 @@ func TestAWriteOfAKeyThatWrittenLacksIsUndone(t *testing.T) {
 	expect(t, client, "save b 3 main", "OK")
 }
 
-func TestACommandThatIsUndoneLeavesAnAddedVariableAsItWas(t *testing.T) {
-	_, client := upAdded(t,
-		[3]string{"Applying.tla", "slim = FALSE,", "saves = 0, \\* @lazy\n slim = FALSE,"},
-		[3]string{"Commands.tla", `Put(c.key, "saving");`, `saves := saves + 1; Put(c.key, "saving");`},
-		[3]string{"Commands.tla", `else if (c.op = "stamp") {`, `else if (c.op = "stamp" /\ c.key = "count") { Put(c.key, FromInt(saves)); }
-			else if (c.op = "stamp") {`})
-	expect(t, client, "save {a} 1 main", "OK")
-	expect(t, client, "save {a} 2 draft", "ERR the command was not run")
-	succeed(t, client.Do(t.Context(), "stamp", "count", "").Err())
-	var wrong error
-	if saves := must(client.Get(t.Context(), "count").Result()); saves != "1" {
-		wrong = fmt.Errorf("one command has run, and %s are counted", saves)
+// Neither the undoing, a snapshot nor a backup would know of the variable.
+func TestACommandThatUsesAnAddedVariableIsRefused(t *testing.T) {
+	for name, edit := range map[string][3]string{
+		"a count":         {"Commands.tla", `Put(c.key, "saving");`, `saves := saves + 1; Put(c.key, "saving");`},
+		"a flag":          {"Commands.tla", `Put(c.key, "saving");`, `saves := 1; Put(c.key, "saving");`},
+		"a stock command": {"Commands.tla", "table := RemoveAll(table, Keys(c));", "table := RemoveAll(table, Keys(c)); saves := 0;"},
+		"a read":          {"Commands.tla", `Put(c.key, "saving");`, `Put(c.key, FromInt(saves));`},
+	} {
+		design := addedStore(t, "Ok", [3]string{"Applying.tla", "slim = FALSE,", "saves = 0, \\* @lazy\n slim = FALSE,"}, edit)
+		_, err := build.Source(t.Context(), build.Options{Project: design, Unchecked: true})
+		if err == nil || !strings.Contains(err.Error(), "Commands.tla:") || !strings.Contains(err.Error(), "cannot use `saves`") {
+			t.Errorf("%s gives %v", name, err)
+		}
 	}
-	known.Issue(t, "an-added-variable-is-not-undone", wrong)
+}
+
+// The count is kept as the refusal advises.
+func TestACommandThatIsUndoneLeavesItsCountAsItWas(t *testing.T) {
+	_, client := upAdded(t, [3]string{"Commands.tla", `Put(c.key, "saving");`,
+		`Put(c.args[1], FromInt(1 + IF c.args[1] \in DOMAIN table THEN ToInt(table[c.args[1]]) ELSE 0)); Put(c.key, "saving");`})
+	expect(t, client, "save {a} {a}saves main", "OK")
+	expect(t, client, "save {a} {a}saves draft", "ERR the command was not run")
+	expect(t, client, "once {a} 0 id save {a} {a}saves draft", "ERR the command was not run")
+	expect(t, client, "get {a}saves", "1")
 }
 
 func TestASnapshotEndsUnderAnAddedCommand(t *testing.T) {
