@@ -68,6 +68,7 @@ type backedUp struct {
 type restoreCmd struct {
 	File string `path:"" arg:"" help:"A backup, or a file in its format."`
 	transferFlags
+	Migrations []string `placeholder:"NAME" help:"The migrations with forward or drop that the file's data has been through, in order, if the file does not say."`
 }
 
 func (*restoreCmd) Help() string {
@@ -84,6 +85,7 @@ func (c *restoreCmd) Run(ctx context.Context, out *Output) error {
 	} else if !restores {
 		return errors.New("the cluster's design declares a backup, but no restore; see docs/backups.md")
 	}
+	options.Stated = c.Migrations
 	result, err := deploy.AsOperator(c.File, func() (backup.Result, error) { return backup.Restore(ctx, c.File, options) })
 	if err != nil {
 		return out.transferError(err, advice)

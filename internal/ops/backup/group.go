@@ -29,6 +29,8 @@ type Options struct {
 	Holds bool
 	// Migrations asks the hosts which migrations have rewritten their data. It gives nil if that is not known, and fails if they differ.
 	Migrations func(context.Context) ([]string, error)
+	// Stated is the migrations that a file's data has been through, by the operator's word. It is nil without that.
+	Stated []string
 	// Patience is how long a group may go without answering.
 	Patience time.Duration
 	// Progress shows a line.

@@ -10,16 +10,23 @@ import (
 // A migration's rules work on a node's variables, and a file has only keys and values. So a file
 // names the migrations that its data has been through, and goes only into a design with just those.
 
-// requireMigrations refuses a file whose data is not of a design with these migrations.
-// An import names none, and nor does a backup of an earlier release. Those are taken as they are.
-func (h header) requireMigrations(design []string, say func(string, ...any)) error {
+// requireMigrations refuses a file whose data is not known to be of a design with these migrations.
+// An import need not name any, and a backup of an early release does not. For those, the operator may have stated them.
+func (h header) requireMigrations(design, stated []string) error {
+	had := h.Migrations
+	if had == nil {
+		had = stated
+	}
 	switch {
-	case design == nil:
-	case h.Migrations == nil && len(design) > 0:
-		say("note: the file does not say which migrations its data has had, so it is taken to have had the design's: %s", listed(design))
-	case h.Migrations != nil && !slices.Equal(h.Migrations, design):
+	case stated != nil && !slices.Equal(had, stated):
+		return fmt.Errorf("the file names other migrations than --migrations does: %s, in place of %s", listed(had), listed(stated))
+	case had == nil && len(design) > 0:
+		return fmt.Errorf("the file does not say which migrations its data has been through, and this design's data has had %s\n"+
+			"    hint: if the file's has had just the same, add --migrations=%s; "+
+			"if not, restore it into a cluster of the design that it was taken from, and then run instep upgrade", listed(design), strings.Join(design, ","))
+	case had != nil && design != nil && !slices.Equal(had, design):
 		return fmt.Errorf("the file's data has been through other migrations than this design's data: %s, in place of %s\n"+
-			"    hint: restore it into a cluster of the design that it was taken from, and then run instep upgrade", listed(h.Migrations), listed(design))
+			"    hint: restore it into a cluster of the design that it was taken from, and then run instep upgrade", listed(had), listed(design))
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 	result := Result{Keys: file.keys, Bytes: file.size}
 	if r.migrations, err = o.Migrations(ctx); err != nil {
 		return result, err
-	} else if err := r.requireMigrations(r.migrations, o.Progress); err != nil {
+	} else if err := r.requireMigrations(r.migrations, o.Stated); err != nil {
 		return result, err
 	}
 	for try := range maxOvertakings {

@@ -117,10 +117,45 @@ func TestABackupGoesOnlyIntoADesignWithItsMigrations(t *testing.T) {
 			to.requireServes(t)
 		}
 	}
-	imported := newFakeCluster(t, "cents")
-	_, err := Restore(t.Context(), sample(t), imported.Options)
+}
+
+func TestAFileThatNamesNoMigrationsNeedsTheOperatorsWord(t *testing.T) {
+	for _, c := range []struct {
+		design, stated []string
+		refusal        string
+	}{
+		{nil, nil, ""},
+		{nil, []string{"cents"}, "cents, in place of none"},
+		{[]string{"cents", "mills"}, nil, "--migrations=cents,mills"},
+		{[]string{"cents", "mills"}, []string{"cents"}, "cents, in place of cents and mills"},
+		{[]string{"cents", "mills"}, []string{"cents", "mills"}, ""},
+	} {
+		to := newFakeCluster(t, c.design...)
+		to.Stated = c.stated
+		_, err := Restore(t.Context(), sample(t), to.Options)
+		if c.refusal == "" {
+			must(t, err)
+			to.requireServes(t, "a", "b", "c", "d")
+			continue
+		}
+		if err == nil || !strings.Contains(err.Error(), c.refusal) {
+			t.Fatalf("%+v: the restore gave %v", c, err)
+		}
+		to.requireServes(t)
+	}
+}
+
+func TestTheOperatorsWordDoesNotOverruleAFile(t *testing.T) {
+	from, file := newFakeCluster(t), filepath.Join(t.TempDir(), "backup")
+	from.set("a", "25")
+	_, err := Save(t.Context(), file, from.Options)
 	must(t, err)
-	imported.requireServes(t, "a", "b", "c", "d")
+	to := newFakeCluster(t, "cents")
+	to.Stated = []string{"cents"}
+	if _, err := Restore(t.Context(), file, to.Options); err == nil || !strings.Contains(err.Error(), "the file names other") {
+		t.Errorf("the restore gave %v", err)
+	}
+	to.requireServes(t)
 }
 
 func TestABackupDuringAMigrationIsNotKept(t *testing.T) {
