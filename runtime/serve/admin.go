@@ -141,6 +141,7 @@ func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin
 	_ = s.do(ctx, func() { // the caller sees that nothing comes
 		report.Revision = s.config.Cluster.Revision
 		report.Met = s.host.Met()
+		report.Connected = s.host.Connected()
 		report.Draining = s.drain != nil
 		report.Recorded = s.host.Stats().Log.Position
 		for _, n := range s.shownNodes() {

@@ -48,6 +48,9 @@ func (h *Histogram) add(d time.Duration) {
 // Met gives the generation of each host that has been connected to this one since it started.
 func (h *Host) Met() map[int]int { return h.mesh.Met() }
 
+// Connected lists the hosts that are connected to this one now.
+func (h *Host) Connected() []int { return h.mesh.Connected() }
+
 // Stats is the counts so far.
 func (h *Host) Stats() Stats {
 	s := h.stats

@@ -17,7 +17,7 @@ const trustTimeout = time.Minute
 
 // Trust tells unsure nodes of groups that do not serve that their disks are good enough, and waits for the groups
 // that can then serve. It never makes more than a bare majority of a group sure. An election then needs the vote of
-// each, so the leader has all that any of them holds. Package seatmodel has the model.
+// each, so the leader has all that any of them holds, if the nodes that give no report stay away. Package seatmodel has the model.
 func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 	unlock, err := f.lock()
 	if err != nil {
@@ -38,6 +38,9 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 			return err
 		}
 		if len(chosen) > 0 {
+			if err := s.requireAbsent(group); err != nil {
+				return err
+			}
 			groups = append(groups, group[0].Group)
 			trusted[group[0].Group] = chosen
 		}
@@ -110,6 +113,29 @@ func (s *Status) requireUnsure(nodes []int) error {
 		case !n.Unsure:
 			return fmt.Errorf("node %d is not unsure", id)
 		}
+	}
+	return nil
+}
+
+// requireAbsent refuses a group with a node that gives no report, though its host is there.
+// That node may be sure, and could then take a named node's place in the election.
+func (s *Status) requireAbsent(group []Node) error {
+	for _, n := range group {
+		if s.reports[n.Host] != nil {
+			continue
+		}
+		peer := slices.IndexFunc(s.reports, func(r *admin.Report) bool { return r != nil && slices.Contains(r.Connected, n.Host) })
+		var sign string
+		switch {
+		case peer >= 0:
+			sign = fmt.Sprintf("is connected to host %d", peer)
+		case n.Pid != 0 || n.Role != RoleDown && n.Role != RoleUnreachable:
+			sign = "has not stopped"
+		default:
+			continue
+		}
+		return fmt.Errorf("nothing was changed: node %d is %s, but its host %s, so it could help to elect a leader that lacks the named nodes' writes\n"+
+			"    hint: run the command again once host %d answers, or has been stopped", n.ID, n.Role, sign, n.Host)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/selftest/known"
+	"instep/internal/selftest/porttest"
 	"instep/runtime/declare"
 )
 
@@ -49,6 +52,76 @@ func TestTrustKeepsWhatANamedNodeHolds(t *testing.T) {
 	for i := range 64 {
 		expect(t, client, fmt.Sprint("get k", i), fmt.Sprint(i))
 	}
+}
+
+// staleSureNode leaves a group of three in which only node 0 has the key k, and is slow to run for election.
+// Node 1 is empty, and both are unsure. Node 2 is stopped, and will be sure of a disk from before k.
+func staleSureNode(t *testing.T) *Folder {
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
+	awaitLevel(t, f)
+	succeed(t, syscall.Kill(f.Status(t.Context()).Nodes[2].Pid, syscall.SIGKILL))
+	eventually(t, "two served", func() bool { return !f.Running(2) && f.Status(t.Context()).Serving == 1 })
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	must(f.Down(t.Context()))
+	succeed(t, os.Remove(f.Witness(0)), os.RemoveAll(f.DataDir(1)), f.Start(0), f.Start(1))
+	eventually(t, "two were unsure", func() bool {
+		nodes := f.Status(t.Context()).Nodes
+		return nodes[0].Unsure && nodes[1].Unsure
+	})
+	must(f.admin.Order(t.Context(), admin.Order{Node: 0, Op: declare.Drain}))
+	return f
+}
+
+func TestTrustRefusesWhileOnlyItsPeersReachANode(t *testing.T) {
+	f := staleSureNode(t)
+	succeed(t, f.Start(2))
+	eventually(t, "it was connected", func() bool {
+		s := f.Status(t.Context())
+		return s.Nodes[2].Up() && slices.Contains(s.reports[1].Connected, 2)
+	})
+	// Nothing listens where the tool now looks for that host.
+	succeed(t, f.edit(func(c *deploy.Cluster) error {
+		c.Hosts[2].Admin = fmt.Sprint("127.0.0.1:", porttest.Reserve(t))
+		return nil
+	}))
+	if err := f.Trust(t.Context(), []int{0, 1}); err == nil {
+		expect(t, connect(t, f), "exists k", "1")
+		t.Fatal("trust went on")
+	} else if !strings.Contains(err.Error(), "node 2 is unreachable, but its host is connected") {
+		t.Fatalf("trust gave %v", err)
+	}
+	if nodes := f.Status(t.Context()).Nodes; !nodes[0].Unsure || !nodes[1].Unsure {
+		t.Errorf("the refusal left %+v", nodes)
+	}
+}
+
+func TestOnlyAHostThatShowsNoLifeIsAbsent(t *testing.T) {
+	for _, c := range []struct {
+		Node
+		isAbsent bool
+	}{
+		{Node{Role: RoleDown}, true}, {Node{Role: RoleUnreachable}, true},
+		{Node{Role: RoleUnreachable, Pid: 7}, false}, {Node{Role: RoleHung}, false}, {Node{Role: string(admin.Starting)}, false},
+	} {
+		s := &Status{reports: []*admin.Report{nil, {Connected: []int{2}}, {}}}
+		if err := s.requireAbsent([]Node{c.Node, {Host: 1}, {Host: 2}}); (err == nil) != c.isAbsent {
+			t.Errorf("a node that is %s, with pid %d, gave %v", c.Role, c.Pid, err)
+		}
+	}
+}
+
+func TestASureNodeThatReturnsDuringTrustLeavesTheNamedNodesWrites(t *testing.T) {
+	f := staleSureNode(t)
+	tool, trusted := must(Open(f.Dir)), make(chan error, 1)
+	go func() { trusted <- tool.Trust(t.Context(), []int{0, 1}) }()
+	eventually(t, "the empty node was sure", func() bool { return f.Status(t.Context()).Nodes[1].Vars["sure"] == true })
+	succeed(t, f.Start(2))
+	succeed(t, <-trusted)
+	var wrong error
+	if must(connect(t, f).Exists(t.Context(), "k").Result()) == 0 {
+		wrong = errors.New("a key that a named node held is gone")
+	}
+	known.Issue(t, "trust-loses-a-named-nodes-writes", wrong)
 }
 
 // A node is away while its group gives up writes that it holds, in later terms than any other node remembers.

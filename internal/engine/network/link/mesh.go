@@ -207,6 +207,16 @@ func (m *Mesh) Met() map[int]int {
 	return met
 }
 
+// Connected lists the hosts that are connected now.
+func (m *Mesh) Connected() (hosts []int) {
+	for _, p := range m.peers {
+		if p.connected() {
+			hosts = append(hosts, p.host)
+		}
+	}
+	return hosts
+}
+
 // Stats is the counts so far.
 func (m *Mesh) Stats() Stats {
 	s := m.stats

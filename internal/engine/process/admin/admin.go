@@ -89,6 +89,8 @@ type Report struct {
 	Backup *BackupPort `json:"backup,omitempty"`
 	// Met has the generation of each host that has been connected to it since it started.
 	Met map[int]int `json:"met,omitempty"`
+	// Connected lists the hosts that are connected to it now. Earlier releases give none.
+	Connected []int `json:"connected,omitempty"`
 	// Successors has, if it was asked with CheckQuery, the generation of each replacement that its machine has ever met.
 	Successors map[int]int `json:"successors,omitempty"`
 	// Recorded is the end of its log, in bytes, and Checked how far the checker has passed it.
