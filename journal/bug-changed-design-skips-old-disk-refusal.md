@@ -8,4 +8,4 @@
 
 **Test.** `TestAnOldDiskIsRefusedByAChangeOfDesignAndAfterAReboot` in `e2e`.
 
-**Cost.** None. It is the installed binary that settles, so the one change away from an earlier release's binary is [still unguarded](bug-a-released-binary-settles-an-old-disk.md).
+**Cost.** None. It is the installed binary that settles, so the one change away from an earlier release's binary needed [a fix of its own](bug-a-released-binary-settles-an-old-disk.md).

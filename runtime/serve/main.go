@@ -35,6 +35,8 @@ const usage = `This program is the design %[1]s, compiled by instep.
   %[2]s host --dir D --id N [--generation G] [--absent NAME]... [--route HOST=ADDR]...
         be one process of the cluster, unless it has been replaced since generation G;
         a route dials a peer at another address
+  %[2]s examine --dir D --id N
+        say whether a stopped process has lost data that this design would count on
   %[2]s settle --dir D --id N
         turn a stopped process's log into checkpoints of this design
   %[2]s rehearse --dir D --id N
@@ -101,7 +103,7 @@ func parse(args []string) (command string, o options, err error) {
 	case "run":
 		flags.StringVar(&o.machine, "machine", "", "")
 		flags.BoolVar(&o.found, "found", false, "")
-	case "host", "settle", "rehearse":
+	case "host", "examine", "settle", "rehearse":
 		flags.IntVar(&o.id, "id", -1, "")
 		flags.IntVar(&o.generation, "generation", 0, "")
 		flags.Func("route", "", func(route string) error {
@@ -152,11 +154,13 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	if command != "run" && (o.id < 0 || o.id >= len(m.Hosts)) {
 		return fmt.Errorf("--id is from 0 to %d", len(m.Hosts)-1)
 	}
-	if command == "rehearse" {
-		return rehearse(host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log})
-	}
-	if command == "host" {
-		if err := becomeChosen(host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log}); err != nil {
+	switch config := (host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log}); command {
+	case "examine":
+		return examine(config, m)
+	case "rehearse":
+		return rehearse(config)
+	case "host":
+		if err := becomeChosen(config, m); err != nil {
 			return err
 		}
 	}

@@ -7,17 +7,19 @@ import (
 	"slices"
 
 	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/host"
+	"instep/internal/engine/process/machine"
 	"instep/runtime/schema"
 )
 
 // needs is what the host's nodes must find on its disk. A node learns of an empty disk only by reading Boot,
 // and of an old one only if it also arms its witness. Any other would repeat or contradict what it has answered.
-func (s *server) needs() (need wal.Need) {
+// The disk is one that the design `written` has filled.
+func (s *server) needs(written *schema.Schema) (need wal.Need) {
 	design := s.config.Design
 	for _, n := range s.config.Cluster.NodesOn(s.config.Host) {
-		i := design.Schema.Nodes[n.Index].Role
-		if slices.ContainsFunc(design.Schema.Roles[i].Vars, func(v schema.Var) bool { return v.Durable }) {
-			role := &design.Roles[i]
+		if isDurable(design.Schema, n.Index) && isDurable(written, n.Index) {
+			role := &design.Roles[design.Schema.Nodes[n.Index].Role]
 			need.Data = need.Data || !role.ReadsBoot
 			need.Latest = need.Latest || !role.ReadsBoot || !role.WritesBoot
 		}
@@ -25,8 +27,42 @@ func (s *server) needs() (need wal.Need) {
 	return need
 }
 
+func isDurable(design *schema.Schema, node int) bool {
+	return node < len(design.Nodes) && slices.ContainsFunc(design.Roles[design.Nodes[node].Role].Vars, func(v schema.Var) bool { return v.Durable })
+}
+
+// examine is the command of that name. It refuses a disk of another design that has lost what this one needs.
+// It must come before the other design settles its log, which renews the witness and so leaves no sign of a loss.
+func examine(config host.Config, m machine.Machine) error {
+	written, err := host.WrittenBy(os.DirFS(m.DataDir(config.Host)))
+	if err != nil || written == nil {
+		return err
+	}
+	s := &server{config: config, machine: m, stopped: make(chan struct{})}
+	defer s.close()
+	s.config.Needs = s.needs(written)
+	// The consent stays for the start that makes use of it.
+	if _, missing := os.Stat(m.Consent(config.Host)); missing == nil || s.config.Needs == (wal.Need{}) {
+		return nil
+	}
+	if err := s.openFiles(); err != nil {
+		return err
+	}
+	return s.explainLoss(host.Examine(s.config))
+}
+
 // openDisk opens the host's files, and says what any opening of its log must find in them.
 func (s *server) openDisk() error {
+	if err := s.openFiles(); err != nil {
+		return err
+	}
+	s.config.Needs = s.needs(s.config.Design.Schema)
+	s.config.Needs.Waived = os.Remove(s.machine.Consent(s.config.Host)) == nil
+	return nil
+}
+
+// openFiles opens the host's data folder, witness and receipt.
+func (s *server) openFiles() error {
 	m := s.machine
 	id := s.config.Host
 	if err := m.PrepareWitnesses(); err != nil {
@@ -38,14 +74,12 @@ func (s *server) openDisk() error {
 	}
 	s.config.Disk = disk
 	s.closers = append(s.closers, func() { _ = disk.Close() })
-	s.config.Needs = s.needs()
 	receipt, err := wal.OpenReceipt(m.Receipt(id))
 	if err != nil {
 		return err
 	}
 	s.config.Receipt = receipt
 	s.closers = append(s.closers, func() { _ = receipt.Close() }) // the log has flushed it
-	s.config.Needs.Waived = os.Remove(m.Consent(id)) == nil
 	return nil
 }
 

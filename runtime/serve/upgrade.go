@@ -52,7 +52,7 @@ func serveTool(d *node.Design, args []string) (code int, served bool) {
 
 // becomeChosen returns only if this binary is the one to run the host.
 // If it is an upgrade's choice and cannot take over the host's data, it hands the host back to the version that wrote that.
-func becomeChosen(config host.Config) error {
+func becomeChosen(config host.Config, m machine.Machine) error {
 	folder := versions.Folder{Cluster: config.Cluster}
 	id := config.Host
 	become := func(hash string) error { return syscall.Exec(folder.VersionBinary(hash), os.Args, os.Environ()) }
@@ -69,6 +69,9 @@ func becomeChosen(config host.Config) error {
 	}
 	err = tryConversion(config)
 	if errors.Is(err, wal.ErrUnsettled) {
+		if err := examine(config, m); err != nil {
+			return err
+		}
 		// The host was killed, or is back on a copy from before the upgrade. Only the version that took its last steps can replay them.
 		settle := exec.Command(folder.VersionBinary(written.Hash), "settle", "--dir", folder.Dir, "--id", strconv.Itoa(id))
 		var said bytes.Buffer

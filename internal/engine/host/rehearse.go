@@ -23,6 +23,15 @@ func WrittenBy(data fs.FS) (*schema.Schema, error) {
 	return folder.Segments[len(folder.Segments)-1].Schema, nil
 }
 
+// Examine refuses a disk that does not meet cfg.Needs, whichever design wrote it. It changes no data.
+func Examine(cfg Config) error {
+	id := record.Identity{Cluster: cfg.Cluster.ID, Host: cfg.Host}
+	for _, n := range cfg.Cluster.NodesOn(cfg.Host) {
+		id.Nodes = append(id.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
+	}
+	return wal.Examine(wal.Config{Disk: cfg.Disk, Identity: id, Schema: cfg.Design.Schema, Logger: cfg.Log, Needs: cfg.Needs, Receipt: cfg.Receipt})
+}
+
 // Rehearse finds out whether cfg's design can take over a host's data from another design. It writes nothing.
 func Rehearse(cfg Config, data fs.FS) error {
 	folder, err := record.List(data)

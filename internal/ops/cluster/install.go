@@ -129,6 +129,8 @@ func (in *installation) stages(ctx context.Context) []stage {
 		in.keepVersions,
 		in.stagePrevious,
 		func() error { return deploy.WriteFile(in.staged(in.hashFile()), []byte(in.built.Schema.Hash), 0o600) },
+		in.passConsent,
+		func() error { return in.examine(ctx) },
 		func() error { return in.settle(ctx) },
 		in.lockHosts,
 		func() error { return in.rehearse(ctx) },
@@ -211,6 +213,14 @@ func (in *installation) stageDesign() error {
 	return err
 }
 
+// examine has the new binary look for lost data, while the witnesses still show it.
+func (in *installation) examine(ctx context.Context) error {
+	if err := in.runForHosts(ctx, in.staged(in.Binary()), "examine", in.changing); err != nil {
+		return fmt.Errorf("the cluster keeps its design: %w", err)
+	}
+	return nil
+}
+
 // settle has the old binary turn its logs into checkpoints, which are still its own.
 func (in *installation) settle(ctx context.Context) error {
 	if len(in.changing) > 0 {
@@ -227,9 +237,6 @@ func (in *installation) settle(ctx context.Context) error {
 		}
 		own := maps.Clone(in.changing)
 		maps.DeleteFunc(own, func(_ int, hash string) bool { return hash != version || !exists(binary) })
-		if err := in.passConsent(own); err != nil {
-			return err
-		}
 		if err := in.runForHosts(ctx, binary, "settle", own); err != nil {
 			return fmt.Errorf("the earlier design cannot read its own data: %w", err)
 		}
@@ -238,11 +245,11 @@ func (in *installation) settle(ctx context.Context) error {
 }
 
 // passConsent lets hosts settle although they have lost data, if the operator has allowed that.
-func (in *installation) passConsent(hosts map[int]string) (err error) {
+func (in *installation) passConsent() (err error) {
 	if !in.options.Revive {
 		return nil
 	}
-	for id := range hosts {
+	for id := range in.changing {
 		err = errors.Join(err, in.AcceptLoss(id))
 	}
 	return err

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"instep/internal/compile/build"
-	"instep/internal/selftest/known"
 )
 
 // killedDisk kills the purse's host, so that its log ends with steps, and gives a function that brings that disk back.
@@ -57,24 +55,45 @@ func TestAHostStartsOnADiskFromTwoUpgradesAgo(t *testing.T) {
 	p.pay(0, "<<1000, {0, 1}, FALSE, 1>>")
 }
 
+// settleAnything makes a binary one that accepts any loss when it settles a log, like that of 262fd4c.
+func (p purse) settleAnything(binary string) {
+	node, script := filepath.Join(p.t.TempDir(), "node"), filepath.Join(p.t.TempDir(), "script")
+	noError(p.t, exec.Command("cp", binary, node).Run())
+	noError(p.t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\n[ \"$1\" = settle ] && touch '%s'\nexec '%s' \"$@\"\n", p.Consent(0), node), 0o600))
+	noError(p.t, exec.Command("install", script, binary).Run())
+}
+
+// requireRevival starts the purse, which must be refused however often that is tried, until its loss is accepted.
+func (p purse) requireRevival(o Options) {
+	p.t.Helper()
+	for range 2 {
+		if _, err := Up(p.t.Context(), o); err == nil || !strings.Contains(err.Error(), "--revive") {
+			p.t.Fatalf("up said: %v", err)
+		}
+	}
+	o.Revive = true
+	must(Up(p.t.Context(), o))
+}
+
 func TestAnOldDiskIsRefusedThoughItsOwnBinaryWouldSettleIt(t *testing.T) {
 	p := newPurse(t)
 	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
 	bringBack := p.killedDisk()
 	p.pay(1, "<<2, {0, 1}, FALSE, 2>>")
 	bringBack()
-	// Like the binary of 262fd4c, this one accepts any loss when it settles a log.
-	node, script := filepath.Join(t.TempDir(), "node"), filepath.Join(t.TempDir(), "script")
-	noError(t, exec.Command("cp", p.Binary(), node).Run())
-	noError(t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\n[ \"$1\" = settle ] && touch '%s'\nexec '%s' \"$@\"\n", p.Consent(0), node), 0o600))
-	noError(t, exec.Command("install", script, p.Binary()).Run())
+	p.settleAnything(p.Binary())
+	p.requireRevival(Options{Dir: p.Dir, Build: build.Options{Project: purseDesign(t, inCents), Unchecked: true}})
+	p.pay(0, "<<100, {0, 1}, FALSE, 1>>")
+}
 
-	var wrong error
-	if _, err := Up(t.Context(), Options{Dir: p.Dir, Build: build.Options{Project: purseDesign(t, inCents), Unchecked: true}}); err == nil {
-		p.pay(0, "<<100, {0, 1}, FALSE, 1>>")
-		wrong = errors.New("the host serves without its second payment")
-	} else if !strings.Contains(err.Error(), "--revive") {
-		t.Fatalf("up said: %v", err)
-	}
-	known.Issue(t, "a-released-binary-settles-an-old-disk", wrong)
+func TestAHostRefusesAnOldDiskThatAnEarlierVersionWouldSettle(t *testing.T) {
+	p := newPurse(t)
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	bringBack := p.killedDisk()
+	earlier := p.versions().Installed()
+	p.change(purseDesign(t, inCents), false, "")
+	bringBack()
+	p.settleAnything(p.VersionBinary(earlier))
+	p.requireRevival(Options{Dir: p.Dir})
+	p.pay(0, "<<100, {0, 1}, FALSE, 1>>")
 }

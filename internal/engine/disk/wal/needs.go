@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"instep/internal/engine/disk/record"
+	"instep/runtime/wire"
 )
 
 // Need is how much of their data a host's nodes must find, because they could not tell that it is gone.
@@ -21,6 +22,18 @@ type Need struct {
 
 // ErrLostData is the cause of Open's error for a disk that does not meet Config.Needs.
 var ErrLostData = errors.New("the design would go on as if nothing were lost")
+
+// Examine gives the error with which Open would refuse a disk for cfg.Needs. The log may be of any design, and stays as it is.
+func Examine(cfg Config) error {
+	return (&recovery{Log: &Log{Config: cfg}, target: stateless{}, skims: true}).read()
+}
+
+// stateless is nodes that keep nothing of what they are given.
+type stateless struct{}
+
+func (stateless) Reset()                                         {}
+func (stateless) Restore(*record.Checkpoint, *wire.Reader) error { return nil }
+func (stateless) Replay(int, string) error                       { return nil }
 
 func (r *recovery) checkNeeds() error {
 	isEmpty := r.reader == nil || slices.ContainsFunc(r.rebuilt, func(n rebuilt) bool { return n.lost && !n.begun })

@@ -32,6 +32,7 @@ var ErrUnsettled = errors.New("the log ends with steps of another design; start 
 type recovery struct {
 	*Log
 	target Nodes
+	skims  bool // the target runs no steps, so they may be of any design
 	seen   *record.Witness
 	found  incident
 	view   *record.Shadowed // through which it reads the disk
@@ -49,29 +50,7 @@ type recovery struct {
 func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 	cfg.Retain = max(cmp.Or(cfg.Retain, DefaultRetain), 16<<10)
 	r := &recovery{Log: &Log{Config: cfg}, target: nodes}
-	r.found = incident{Config: &r.Config, message: "the disk is damaged or was cut short; going on from what is whole"}
-	var err error
-	r.memory, err = cfg.Disk.Witness(record.WitnessSize(len(cfg.Identity.Nodes)))
-	if err != nil {
-		return nil, nil, fmt.Errorf("witness: %w", err)
-	}
-	r.seen = record.ReadWitness(r.memory)
-	if r.receipted, err = r.Receipt.read(); err != nil {
-		return nil, nil, err
-	}
-	if r.view, err = record.ReadShadows(r.Disk); err != nil {
-		return nil, nil, err
-	}
-	for {
-		bad, err := r.attempt()
-		if err != nil {
-			return nil, nil, err
-		} else if len(bad) == 0 {
-			break
-		}
-		r.unusable = append(r.unusable, bad...)
-	}
-	if err := r.checkNeeds(); err != nil {
+	if err := r.read(); err != nil {
 		return nil, nil, err
 	}
 	if err := r.setAside(); err != nil {
@@ -88,6 +67,33 @@ func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 	r.witness.Store(r.memory, 0)
 	r.witness.Store(r.memory, 1)
 	return r.Log, states, nil
+}
+
+// read rebuilds the nodes, and refuses a disk that does not meet their needs. It changes no data.
+func (r *recovery) read() error {
+	r.found = incident{Config: &r.Config, message: "the disk is damaged or was cut short; going on from what is whole"}
+	var err error
+	r.memory, err = r.Disk.Witness(record.WitnessSize(len(r.Identity.Nodes)))
+	if err != nil {
+		return fmt.Errorf("witness: %w", err)
+	}
+	r.seen = record.ReadWitness(r.memory)
+	if r.receipted, err = r.Receipt.read(); err != nil {
+		return err
+	}
+	if r.view, err = record.ReadShadows(r.Disk); err != nil {
+		return err
+	}
+	for {
+		bad, err := r.attempt()
+		if err != nil {
+			return err
+		} else if len(bad) == 0 {
+			break
+		}
+		r.unusable = append(r.unusable, bad...)
+	}
+	return r.checkNeeds()
 }
 
 func (r *recovery) bootStates() []record.BootState {

@@ -127,7 +127,7 @@ func (r *recovery) replayChunk(c record.Chunk, segment int, offset int64) error 
 	if !n.follows() {
 		return nil
 	}
-	if !r.ours {
+	if !r.ours && !r.skims {
 		return fmt.Errorf("%s, offset %d: %w", record.SegmentName(segment), offset, ErrUnsettled)
 	}
 	n.begun = true
