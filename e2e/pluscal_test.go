@@ -183,5 +183,9 @@ func TestAMulticastOnAReliableLinkReachesAll(t *testing.T) {
 	dir := design(t, "testdata/crier")
 	c := up(t, dir)
 	c.awaitShown("heard", "7", "7", "7")
-	c.verify()
+	c.verify("--skip-macros")
+	// A link's own macros cannot be run beside a multicast.
+	if out, _ := instep(t, 3, "verify", "--dir", c.Dir); !strings.Contains(string(out), "the macro Tray cannot be run") {
+		t.Errorf("%s", out)
+	}
 }

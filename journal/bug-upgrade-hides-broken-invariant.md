@@ -8,4 +8,4 @@
 
 **Test.** `TestInvariantsAreEvaluatedBeforeDuringAndAfterAnUpgrade` and `TestEachVersionIsHeldToItsOwnInvariants`.
 
-**Cost.** While versions are mixed, a migration that rewrites data is run at each cut. That was not measured on large tables. An invariant that asks `InMixedModel` is not judged on mixed cuts.
+**Cost.** While versions are mixed, a migration that rewrites data is run at each cut. That was not measured on large tables. It left out [an invariant that asks `InMixedModel`](bug-in-mixed-model-spares-a-whole-invariant.md).

@@ -64,6 +64,7 @@ func (g *emitter) assign(c eval.Compiler, s *ir.Assign) {
 func (a *assignment) set(n *Node, v value.Value) {
 	n.Chain = digest.Mix(digest.Mix(n.Chain, a.name), v.Digest())
 	n.Dirty = n.Dirty || a.durable
+	n.Written |= a.target.bit
 	if n.Trace != nil {
 		n.Trace(Effect{Stmt: a.stmt, Values: []value.Value{v}})
 	}
@@ -88,6 +89,7 @@ func (a *assignment) edit(n *Node) {
 	}
 	n.Chain = chain
 	n.Dirty = n.Dirty || a.durable
+	n.Written |= a.target.bit
 	if n.Trace != nil {
 		n.Trace(Effect{a.stmt, a.keys, []value.Value{args[0], args[1]}[:len(a.args)]})
 	}

@@ -43,11 +43,15 @@ type Slot struct {
 	Var     *ir.Var     // nil for a label
 	Process *ir.Process // nil for a global
 	initial value.Value
+	bit     uint64        // in Node.Written
 	batched bool          // puts may be postponed
 	puts    eval.PutBatch // those that have been
 
 	prefetched int // about how many items at its front have had their keys prefetched
 }
+
+// Labels is the bit that stands for the labels. Any step may change one, so none sets it.
+const Labels = 1
 
 // putDeferred brings Value up to date.
 func (s *Slot) putDeferred() { s.puts.Flush(&s.Value) }
@@ -61,6 +65,8 @@ type Node struct {
 	// Chain is the digest chain. Dirty is set by each write to a durable variable.
 	Chain uint64
 	Dirty bool
+	// Written gains a bit for each variable that a step writes. Several may share one, and those of labels are Labels.
+	Written uint64
 	// Trace, if set, is told what steps do.
 	Trace func(Effect)
 	// Unmixed, if set before a step first runs, picks the writes that the World folds into Chain itself.
@@ -124,6 +130,10 @@ func (n *Node) makeSlots(vars []*ir.Var) {
 	for i := range slots {
 		s := &slots[i]
 		s.Value = s.initial
+		s.bit = Labels
+		if s.Var != nil {
+			s.bit = 2 << (i % 63)
+		}
 		n.Slots = append(n.Slots, s)
 		if copied[s.Var] {
 			n.copied = append(n.copied, s)

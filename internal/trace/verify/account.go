@@ -154,6 +154,11 @@ func (j judgedBy) and(v *lineage) judgedBy {
 	maps.Copy(both, j)
 	for _, m := range v.models {
 		names := m.criteria()
+		for _, text := range m.wanted {
+			if m.isStepwise(text) {
+				names = append(names, stepwiseName(text))
+			}
+		}
 		if earlier, ok := j[m.schema.Hash]; ok {
 			names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(earlier, name) })
 		}

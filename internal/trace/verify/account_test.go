@@ -25,8 +25,14 @@ func followingWith(invariants ...string) verify.Options {
 
 // between is an invariant that is false while a node's n is within a range. That grows by about 200 in a second.
 func between(node, low, high int) string {
-	return fmt.Sprintf(`n[%d] < %d \/ n[%d] > %d`, node+1, low, node+1, high)
+	return ofTwo(fmt.Sprintf(`n[%d] < %d \/ n[%d] > %d`, node+1, low, node+1, high))
 }
+
+// never is an invariant of one node that is false while its n has a value.
+func never(node, value int) string { return fmt.Sprintf("n[%d] # %d", node+1, value) }
+
+// ofTwo is an invariant with the same value that reads two nodes, so that only cuts can judge it.
+func ofTwo(invariant string) string { return fmt.Sprintf(`(%s) \/ n[1] + n[2] < 0`, invariant) }
 
 // lastN is a node's n at the end of a run.
 func (r *recorded) lastN(node int) int {
@@ -54,12 +60,20 @@ func TestAFollowerThatIsBehindSeesEachStateThatLasted(t *testing.T) {
 func TestAnInvariantThatIsFalseForOneStepIsNoPass(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "long")
-	var wrong error
 	events := r.events(verify.Query{Node: 0, From: 1, Expr: "n"})
 	for _, value := range []int{300, 301, 302} {
 		if !slices.ContainsFunc(events, func(e verify.Event) bool { return e.Value == strconv.Itoa(value) }) {
 			t.Fatalf("n was never %d", value)
 		}
+		r.requireCulprit(r.run(keeperOf(r).alone(r), followingWith(never(0, value))), 0, value)
+	}
+}
+
+func TestAnInvariantOfTwoNodesThatIsFalseForOneStepIsNoPass(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	var wrong error
+	for _, value := range []int{300, 301, 302} {
 		if r.run(keeperOf(r).alone(r), followingWith(between(0, value, value))).Result == verify.Pass {
 			wrong = fmt.Errorf("a run in which n was %d passed an invariant that forbids it", value)
 			break
@@ -73,7 +87,7 @@ func TestTheEventThatBrokeAnInvariantIsNamed(t *testing.T) {
 	r := simulate(t, "long")
 	for node := range 3 {
 		for _, value := range []int{1, 333} {
-			opts := asking(fmt.Sprintf("n[%d] < %d", node+1, value))
+			opts := asking(ofTwo(fmt.Sprintf("n[%d] < %d", node+1, value)))
 			opts.RoundBytes = 1 << 20
 			r.requireCulprit(r.run(r.recording(), opts), node, value)
 		}
@@ -207,7 +221,7 @@ func TestAHostThatStaysDownLeavesTheInvariantsOn(t *testing.T) {
 	r := simulate(t, "power-down")
 	k := keeperOf(r, 1)
 	k.add(simulate(t, "power-before"), 1, whole, mirror.Unavailable)
-	r.requireCulprit(r.run(k.beside(r), asking("n[1] < 300")), 0, 300)
+	r.requireCulprit(r.run(k.beside(r), asking(ofTwo("n[1] < 300"))), 0, 300)
 	if got := r.run(k.beside(r), asking("Behind")); got.Result != verify.Pass || len(got.LostTails) != 1 {
 		t.Error(got)
 	}
@@ -234,7 +248,7 @@ func TestCutsThatWaitedForALogAreMadeUpFor(t *testing.T) {
 
 func TestInvariantsGoOnWithoutANodeWhoseStateIsNotKnown(t *testing.T) {
 	t.Parallel()
-	for invariant, want := range map[string]verify.Verdict{"n[1] >= 0": verify.Pass, "n[1] < 300": verify.Gaps} {
+	for invariant, want := range map[string]verify.Verdict{"n[1] >= 0": verify.Pass, ofTwo("n[1] < 300"): verify.Gaps} {
 		before := simulate(t, "power-before")
 		whole := before.run(before.recording(), defaults).Events
 		opts := asking(invariant)
@@ -341,7 +355,7 @@ func TestAnInterruptedFollowerChecksWhatWasRecordedByThen(t *testing.T) {
 	later := simulate(t, "wipe")
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	opts := followingWith("n[1] < " + strconv.Itoa(later.lastN(0)))
+	opts := followingWith(ofTwo("n[1] < " + strconv.Itoa(later.lastN(0))))
 	opts.Progress = func(events, _ int64) {
 		if events == early && ctx.Err() == nil {
 			r.become(later)
@@ -425,7 +439,7 @@ func TestOnlyALossThatBreaksAnInvariantExcusesIt(t *testing.T) {
 	for _, scenario := range []string{"reboots", "wipes"} {
 		r := simulate(t, scenario)
 		last := r.lastN(2) - 5
-		r.requireCulprit(r.run(r.recording(), asking(fmt.Sprint("n[3] < ", last))), 2, last)
+		r.requireCulprit(r.run(r.recording(), asking(ofTwo(fmt.Sprint("n[3] < ", last)))), 2, last)
 	}
 	// The second of these is false from the second wipe on.
 	r := simulate(t, "wipes")

@@ -46,6 +46,7 @@ type usage struct {
 	reads, writes bool // in compiled code
 	opaque        bool // it changes in ways that no recording has, or that cannot be executed
 	needsModel    bool // a macro of it asks what only the model knows
+	isOfModel     bool // a process that is only in the model uses it, or a macro of it needs a constant that only the model has
 	foreignIndex  bool // some access is not at self
 	members       map[int]bool
 	needsState    map[*ir.View]bool
@@ -60,6 +61,7 @@ func (m *model) usageOf(v *ir.Var) usage {
 				view, index := viewOf(s)
 				if edit, ok := s.(*ir.Assign); ok && edit.Var == v || view != nil && view.Var == v && role == nil {
 					u.opaque = true
+					u.isOfModel = u.isOfModel || role == nil
 				}
 				if view == nil || view.Var != v || role == nil {
 					return
@@ -67,7 +69,10 @@ func (m *model) usageOf(v *ir.Var) usage {
 				_, isRead := s.(*ir.Read)
 				own, other := eval.MacroNeeds(s)
 				_, macro := ir.Access(s)
-				ir.ReachStmts(macro, func(e *ir.Expr) { u.needsModel = u.needsModel || isSupplied(e) })
+				ir.ReachStmts(macro, func(e *ir.Expr) {
+					u.needsModel = u.needsModel || isSupplied(e)
+					u.isOfModel = u.isOfModel || e.Op == ir.OpCall && e.Def.Body == nil
+				})
 				u.reads = u.reads || isRead
 				u.writes = u.writes || !isRead
 				u.opaque = u.opaque || other || view.Standard || view.Macro == lower.Unmapped || view.Depth > 1
@@ -84,16 +89,35 @@ func (m *model) usageOf(v *ir.Var) usage {
 	return u
 }
 
+// isWorkload reports whether a resource's macros stand for the model's clients, which bind no real one.
+func isWorkload(r *layout.Resource, u usage) bool {
+	return r.Kind == layout.KindPort ||
+		r.Kind == layout.KindExternal && (r.Settings.Kind != string(layout.KindExternal) || !u.reads || !u.writes)
+}
+
+// followsAccesses reports whether the state behind a view that carries no messages is made by the recorded accesses.
+// That of the others is the model's picture of its faults and its network, or a bound on its search.
+func followsAccesses(r *layout.Resource, view layout.View) bool {
+	return view == layout.Timer && r.Settings.Kind != project.Ticker || view == layout.Clock || view == layout.Nonce || view == layout.External
+}
+
+// isStandIn reports whether a macro that is not executed only plays the part of the world in the model.
+// A run has the real world in its place, so there is nothing to judge.
+func (m *model) isStandIn(r *layout.Resource, v *ir.View, u usage) bool {
+	view := m.layout.ViewOf(v)
+	if carries(view) || view.Access().Index == layout.InValue {
+		return false
+	}
+	return isWorkload(r, u) || !followsAccesses(r, view) || u.isOfModel
+}
+
 // executionOf decides about a view of r that carries no messages.
 func (m *model) executionOf(r *layout.Resource, v *ir.View, u usage) execution {
 	view := m.layout.ViewOf(v)
-	switch {
-	case r.Kind == layout.KindPort, view == layout.Multicast, view == layout.EarlyMulticast,
-		view == layout.External && (r.Settings.Kind != string(layout.KindExternal) || !u.reads || !u.writes):
-		return unexecuted // most of these stand for a workload, which binds no real client
+	if isWorkload(r, u) || view.Access().Index == layout.InValue {
+		return unexecuted
 	}
-	timed := view == layout.Timer && r.Settings.Kind != project.Ticker || view == layout.Clock
-	stateful := !u.opaque && (timed || view == layout.Nonce || view == layout.External)
+	stateful := !u.opaque && followsAccesses(r, view)
 	for _, needed := range u.needsState {
 		if stateful && needed && (r.Var.PerSelf || !u.foreignIndex || len(u.members) == 1) {
 			return private

@@ -29,6 +29,7 @@ func TestOwnMacrosOnOtherResources(t *testing.T) {
 		"a budget that nodes share":   {timer, spend + "yield TRUE;", "yield $variable;", verify.Gaps, "ambiguous", 0},
 		"a state that cannot be told": {timer, "with (i \\in 0..600) { $variable := i; yield TRUE; }", "yield $variable;", verify.Gaps, "more than 512 states", 0},
 		"a bound only for the model":  {timer, "await $variable < Budget; yield TRUE;", "yield 0;", verify.Pass, "reads through Own", 0},
+		"a timer that counts faults":  {timer, "await FaultsSoFar > 9; yield TRUE;", "yield 0;", verify.Gaps, "macro Own cannot be run", 0},
 		"any time":                    {clock, "with (now \\in Nat) { $variable := now; yield now; }", "yield 0;", verify.Pass, "", 0},
 		"a budget for each node":      {clock, spend + "with (now \\in Nat) { yield now; }", "yield 0;", verify.Fail, "macro Own cannot yield", 6},
 	} {
@@ -43,7 +44,7 @@ func TestOwnMacrosOnOtherResources(t *testing.T) {
 			r.expect(verify.Options{SkipMacros: true}, verify.Pass, "reads through Own")
 			for _, roundBytes := range []int{0, 200} {
 				result := r.expect(verify.Options{RoundBytes: roundBytes}, c.verdict, c.text)
-				if executed := len(result.Unexecuted) == 0; executed == strings.Contains(c.read, "Budget") {
+				if executed := len(result.Unexecuted) == 0; executed == (strings.Contains(c.read, "Budget") || strings.Contains(c.read, "Faults")) {
 					t.Errorf("not executed: %v", result.Unexecuted)
 				} else if bad := result.FirstBad; bad != nil {
 					events := slices.DeleteFunc(r.events(verify.Query{Node: bad.Node, From: 1}), func(e verify.Event) bool {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"instep/internal/front/ir"
 	"instep/internal/model/eval"
 )
 
@@ -87,12 +86,16 @@ var errUnbound = errors.New("it is no formula about that version of the design")
 func (c *cut) test(text string) (found *breach) {
 	for version, m := range c.versions {
 		b := &breach{invariant: invariant{text: text}, cause: errUnbound}
-		if i := slices.IndexFunc(m.invariants, func(inv invariant) bool { return inv.text == text }); i >= 0 {
+		if i := m.invariantIndex(text); i >= 0 {
 			b.reading = c.reading(version)
 			b.invariant = m.invariants[i]
-			holds := len(c.versions) > 1 && b.sparesMixtures
-			if b.cause = b.err; b.cause == nil && !holds {
-				holds, b.cause = b.formulas[i].Holds(b.state, nil)
+			var holds bool
+			if b.cause = b.err; b.cause == nil {
+				formula := b.formulas[i]
+				if len(c.versions) > 1 {
+					formula = b.judge.mixed[i]
+				}
+				holds, b.cause = formula.Holds(b.state, nil)
 			}
 			if holds {
 				return nil
@@ -113,16 +116,8 @@ func (c *cut) isViolation(b *breach) bool {
 
 // failure lays a violation on a node's last event.
 func (c *cut) failure(b *breach, n *node) *Failure {
-	f := n.failureAt(LayerInvariant, n.now())
-	f.Reason = fmt.Sprintf("the invariant %s is false at the cut after this event", b.text)
-	f.Pos = b.expr.Pos
-	f.Values = true
-	if failure, ok := errors.AsType[*eval.Error](b.cause); ok {
-		f.Reason = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", b.text, failure.Msg)
-		f.Pos = failure.Pos
-	} else if b.expr.Op == ir.OpCall {
-		f.Pos = b.expr.Def.Pos
-	}
+	cause, _ := errors.AsType[*eval.Error](b.cause)
+	f := b.failureAfter(n, cause)
 	for _, v := range b.vars {
 		f.Recorded += fmt.Sprintf("%s = %s; ", v.Name, b.state[v.Index].Brief(brief))
 	}
@@ -186,6 +181,7 @@ func (g *group) checkInvariants() {
 	if !g.model.lineage.hasInvariants() || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.err != nil }) {
 		return
 	}
+	g.judgeLapses()
 	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.failure != nil }) {
 		g.lookBeforeFailure()
 		return
@@ -235,7 +231,7 @@ func (g *group) admits(v *views, nodes []*node, text string) bool {
 		return true
 	}
 	isSure := len(violations) == len(v.cuts)
-	if isSure && g.excusesBreach(text) {
+	if isSure && g.excusesBreach(text, g.mover) {
 		return true
 	}
 	if at := slices.IndexFunc(nodes, func(n *node) bool { return !n.started }); at >= 0 {
@@ -262,7 +258,7 @@ func excuse(text string) string {
 
 // excusesBreach reports whether an invariant became false as a node came back without flushed events, after half of
 // the group or more had lost some. No design can promise much after that, so it is a gap.
-func (g *group) excusesBreach(text string) bool {
+func (g *group) excusesBreach(text string, mover *node) bool {
 	reason := excuse(text)
 	losers := 0
 	isRecent := false
@@ -278,6 +274,6 @@ func (g *group) excusesBreach(text string) bool {
 	if !isRecent || 2*losers < len(g.nodes) {
 		return false
 	}
-	g.mover.gap(reason)
+	mover.gap(reason)
 	return true
 }

@@ -83,6 +83,7 @@ type model struct {
 	executions     map[*ir.View]execution // of those on other resources
 	executedMacros []string               // the names of both kinds
 	unexecuted     []string               // the design's other macros on resources
+	unrunnable     map[*ir.View]bool      // those of them that promise something of a run
 
 	// These relate it to the recording's other versions of the design.
 	lineage  *lineage

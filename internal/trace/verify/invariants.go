@@ -2,8 +2,10 @@ package verify
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
@@ -19,13 +21,48 @@ type invariant struct {
 	expr *ir.Expr
 	vars []*ir.Var
 	pc   pcUse
-	// sparesMixtures says that it asks InMixedModel, so that it may be false while several versions run.
-	sparesMixtures bool
+	// mixed is expr while several versions run, when InMixedModel is TRUE.
+	mixed *ir.Expr
+
+	clauses     []clause
+	isOfClauses bool         // they say all that it does
+	hasLapsed   *atomic.Bool // one of them has been left to the cuts
+}
+
+func (inv *invariant) asksIfMixed() bool { return inv.mixed != inv.expr }
+
+// whileMixed gives what a definition is in a mixed model, or nil if it is the same.
+func whileMixed(d *ir.Def) *ir.Def {
+	if d.Name != "InMixedModel" || len(d.Params) > 0 {
+		return nil
+	}
+	return &ir.Def{Name: d.Name, Pos: d.Pos, Body: &ir.Expr{Op: ir.OpBool, Pos: d.Pos, Int: 1}}
+}
+
+// invariantIndex gives -1 if a text is no formula about the version.
+func (m *model) invariantIndex(text string) int {
+	return slices.IndexFunc(m.invariants, func(inv invariant) bool { return inv.text == text })
+}
+
+// failureAfter lays a violation on a node's last event. cause is nil if the invariant is false.
+func (inv *invariant) failureAfter(n *node, cause *eval.Error) *Failure {
+	f := n.failureAt(LayerInvariant, n.now())
+	f.Reason = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text)
+	f.Pos = inv.expr.Pos
+	f.Values = true
+	if cause != nil {
+		f.Reason = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", inv.text, cause.Msg)
+		f.Pos = cause.Pos
+	} else if inv.expr.Op == ir.OpCall {
+		f.Pos = inv.expr.Def.Pos
+	}
+	return f
 }
 
 // judge is the invariants, compiled, with room for a state. One goroutine uses it at a time, for any group.
 type judge struct {
 	formulas []*eval.Formula
+	mixed    []*eval.Formula // for a cut of several versions
 	state    eval.State
 	arena    *value.Arena
 }
@@ -51,7 +88,12 @@ func (p *judges) take(m *model) (j *judge) {
 	machine := m.program.Machine()
 	machine.Shares = true
 	for _, inv := range m.invariants {
-		j.formulas = append(j.formulas, machine.Formula(eval.Term{Expr: inv.expr}))
+		formula := machine.Formula(eval.Term{Expr: inv.expr})
+		j.formulas = append(j.formulas, formula)
+		if inv.asksIfMixed() {
+			formula = machine.Formula(eval.Term{Expr: inv.mixed})
+		}
+		j.mixed = append(j.mixed, formula)
 	}
 	return j
 }
@@ -134,8 +176,7 @@ func (m *model) addInvariants(texts []string) error {
 			return diag.Errorf(e.Pos, "the invariant %s uses Flushed, which a cut does not hold", text).
 				Notef(diag.Pos{}, "let a step read it into a variable, and use that")
 		}
-		inv := invariant{text: text, expr: e, pc: m.pcUseOf(e)}
-		inv.sparesMixtures = ir.Reaches(e, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Name == "InMixedModel" })
+		inv := invariant{text: text, expr: e, pc: m.pcUseOf(e), mixed: ir.Redefined(e, whileMixed), hasLapsed: new(atomic.Bool)}
 		for _, v := range ir.Mentions(e) {
 			// Cutting steps copies the design, and keeps each variable's index.
 			v = m.program.Design.Vars[v.Index]
@@ -151,6 +192,7 @@ func (m *model) addInvariants(texts []string) error {
 				}
 			}
 		}
+		inv.clauses, inv.isOfClauses = m.clausesOf(e)
 		m.invariants = append(m.invariants, inv)
 	}
 	return nil

@@ -26,13 +26,14 @@ import (
 // maxCandidates bounds those states. Beyond it the mailbox is reported as ambiguous.
 const maxCandidates = 512
 
-// macroHint ends the reason of each failure of a macro.
+// macroHint ends the reason of each failure of a macro, and of the gap of one that cannot be run.
 const macroHint = "(--skip-macros checks the rest)"
 
 // findMacros sorts the design's own macros on resources into those that are executed and the rest.
 func (m *model) findMacros(execute bool) {
 	m.executed = map[*ir.Var]bool{}
 	m.executions = map[*ir.View]execution{}
+	m.unrunnable = map[*ir.View]bool{}
 	for _, r := range m.layout.Resources {
 		var own []*ir.View
 		simple := execute
@@ -61,6 +62,7 @@ func (m *model) findMacros(execute bool) {
 			}
 			if m.executions[v] == unexecuted {
 				m.unexecuted = union(m.unexecuted, []string{v.Macro})
+				m.unrunnable[v] = execute && !m.isStandIn(r, v, used)
 			} else {
 				m.executedMacros = union(m.executedMacros, []string{v.Macro})
 			}
@@ -126,6 +128,15 @@ func (n *seat) noter(step *ir.Step, s ir.Stmt) func(index, v value.Value) {
 	_, isRead := s.(*ir.Read)
 	switch {
 	case n.group == nil:
+	case n.model.unrunnable[view] && (isRead || n.model.layout.ResourceOf(view.Var).Kind.IsLink()):
+		reason := fmt.Sprintf("the macro %s cannot be run on a recording, so what it promises of %s is not judged %s", view.Macro, view.Var.Short, macroHint)
+		return func(_, _ value.Value) {
+			if n.isNoted() && !n.hasGap(reason) {
+				gap := n.gapAfter(n.events-1, reason)
+				gap.Unjudged = true
+				gap.Limit = true
+			}
+		}
 	case n.model.executed[view.Var] && carries(n.model.layout.ViewOf(view)):
 		return func(index, message value.Value) {
 			if n.isNoted() {

@@ -52,6 +52,7 @@ type node struct {
 	uses      []use
 	showings  []showing
 	sightings []sighting
+	lapses    []lapse
 	// uncompared has the last checkpoints that wait to be compared, and opened the positions of those that need not.
 	uncompared []snapshot
 	opened     []int64
@@ -229,11 +230,19 @@ func (n *node) event(s *seat, e record.Event) bool {
 	case n.stopped && (e.Tag >= record.TagStep || e.Tag == record.TagFailed):
 		n.fail("the node goes on after a step has stopped it")
 	case e.Tag >= record.TagStep:
-		return n.runStep(s.replays, e)
+		n.state.Written = replay.Labels
+		if !n.runStep(s.replays, e) {
+			return false
+		}
+		s.checkClauses(n.state.Written)
+		return true
 	case e.Tag == record.TagFailed:
 		s.prospects.checkFailed(e.Value)
 	default:
 		n.runtimeEvent(e)
+		if e.Tag == record.TagBoot && n.failure == nil {
+			s.checkClauses(everything)
+		}
 	}
 	return n.failure == nil && n.err == nil
 }

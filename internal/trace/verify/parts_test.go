@@ -275,7 +275,7 @@ func TestAFailureIsNotLaidOnTheReaderOfANewLog(t *testing.T) {
 func TestInvariantsAreEvaluatedAfterALoss(t *testing.T) {
 	t.Parallel()
 	r, _, k, _ := losing(t, "wipe")
-	opts := verify.Options{RoundBytes: 200, Invariants: []string{"n[1] < 60"}}
+	opts := verify.Options{RoundBytes: 200, Invariants: []string{ofTwo("n[1] < 60")}}
 	for _, recording := range []verify.Recording{r.recording(), k.beside(r)} {
 		if got := r.run(recording, opts); got.Result != verify.Fail || got.FirstBad.Layer != verify.LayerInvariant {
 			t.Error(got)

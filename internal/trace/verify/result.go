@@ -52,8 +52,10 @@ type Result struct {
 	// Unexecuted lists the design's own mapping macros that reads were not held against.
 	Unexecuted []string `json:"macros_not_executed,omitempty"`
 	Invariants []string `json:"invariants,omitempty"`
-	Cuts       int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
-	Seconds    float64  `json:"seconds"`
+	// Stepwise lists those of them that were judged at every step. The others were judged only at the Cuts.
+	Stepwise []string `json:"invariants_at_every_step,omitempty"`
+	Cuts     int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
+	Seconds  float64  `json:"seconds"`
 	// Unavailable lists the hosts from which a follower gets nothing, and Awaited those for which it holds the
 	// others back.
 	Unavailable, Awaited []int `json:"-"`
@@ -266,12 +268,22 @@ func (r *Result) String() string {
 	if len(r.Unexecuted) > 0 {
 		fmt.Fprintf(&b, "    reads through %s were held against the real resource's rules, not the macro's\n", strings.Join(r.Unexecuted, ", "))
 	}
-	if len(r.Invariants) == 0 {
-		b.WriteString("    invariants skipped: none was chosen")
-	} else {
-		fmt.Fprintf(&b, "    %s evaluated at %d consistent cuts", strings.Join(r.Invariants, ", "), r.Cuts)
-	}
+	b.WriteString("    " + strings.Join(r.InvariantLines(), "\n    "))
 	return b.String()
+}
+
+// InvariantLines says where each invariant was evaluated.
+func (r *Result) InvariantLines() (lines []string) {
+	if len(r.Invariants) == 0 {
+		return []string{"invariants skipped: none was chosen"}
+	}
+	if len(r.Stepwise) > 0 {
+		lines = append(lines, strings.Join(r.Stepwise, ", ")+" evaluated at every step")
+	}
+	if sampled := r.sampled(); len(sampled) > 0 {
+		lines = append(lines, fmt.Sprintf("%s evaluated only at %d consistent cuts", strings.Join(sampled, ", "), r.Cuts))
+	}
+	return lines
 }
 
 func (g Gap) String() string {

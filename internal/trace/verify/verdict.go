@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"instep/internal/engine/disk/mirror"
@@ -72,6 +73,9 @@ func (r *run) verdict() *Result {
 		if gap := feared[n]; gap != nil && !r.isStarting(n.host) {
 			result.Gaps = append(result.Gaps, *gap)
 		}
+	}
+	if r.model != nil {
+		result.Stepwise = r.stepwise(result.Invariants, result.CheckedBefore)
 	}
 	if f := result.FirstBad; f != nil && f.Limit {
 		reason := fmt.Sprintf("the check ends here, since the evaluator cannot follow: %s: %s", f.Pos, f.Reason)
@@ -157,7 +161,11 @@ func (r *run) addNode(result *Result, n *node) {
 	result.CheckedBefore += n.checkedBefore()
 	result.RewrittenCompared += n.audits[replay.Compared]
 	result.RewrittenUncompared += n.audits[replay.Uncompared]
-	result.Gaps = append(result.Gaps, n.allGaps()...)
+	for _, gap := range n.allGaps() {
+		if !r.SkipMacros || !strings.HasSuffix(gap.Reason, macroHint) {
+			result.Gaps = append(result.Gaps, gap)
+		}
+	}
 	result.Gaps = append(result.Gaps, n.unauditedGaps()...)
 	result.FirstBad = earlier(result.FirstBad, n.failure)
 	if n.stop != nil {
@@ -252,6 +260,7 @@ func (r *Result) decide() {
 // Merge is the verdict on several sets of groups of one cluster, given the verdict on each.
 func Merge(results ...*Result) *Result {
 	whole := &Result{Gaps: []Gap{}, LostTails: []LostTail{}}
+	var sampled []string
 	for i, part := range results {
 		whole.Events += part.Events
 		whole.Bytes += part.Bytes
@@ -270,12 +279,14 @@ func Merge(results ...*Result) *Result {
 		whole.CheckedBefore += part.CheckedBefore
 		whole.Unexecuted = union(whole.Unexecuted, part.Unexecuted)
 		whole.Invariants = union(whole.Invariants, part.Invariants)
+		sampled = union(sampled, part.sampled())
 		whole.Cuts += part.Cuts
 		whole.Seconds = max(whole.Seconds, part.Seconds)
 		if i == 0 || part.Clock < whole.Clock {
 			whole.Clock = part.Clock
 		}
 	}
+	whole.Stepwise = without(whole.Invariants, sampled)
 	whole.decide()
 	return whole
 }
@@ -289,6 +300,14 @@ func union(names, more []string) []string {
 	}
 	return names
 }
+
+// without is a copy of a list that lacks some names.
+func without(names, unwanted []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unwanted, name) })
+}
+
+// sampled lists the invariants that were judged only at cuts.
+func (r *Result) sampled() []string { return without(r.Invariants, r.Stepwise) }
 
 // Unjudged says which limit of the evaluator kept a part of the recording from being checked. It is empty if none did.
 func (r *Result) Unjudged() string {

@@ -272,7 +272,9 @@ func TestAMacroThatCountsFaultsIsNotRunAsIfThereWereNone(t *testing.T) {
 	r := simulate(t, "fifo-cut")
 	r.edit("via Queue", "via PerSender")
 	r.edit("# $variable[i].from}", `# $variable[i].from /\ FaultsSoFar > 0}`)
-	r.expect(defaults, verify.Pass, "reads through PerSender")
+	r.expect(defaults, verify.Gaps, "the macro PerSender cannot be run")
+	r.expect(verify.Options{Follow: true}, verify.Gaps, "the macro PerSender cannot be run")
+	r.expect(verify.Options{SkipMacros: true}, verify.Pass, "reads through PerSender")
 }
 
 func TestAMacroThatPromisesOneOrderFails(t *testing.T) {

@@ -26,6 +26,7 @@ type seat struct {
 	engine  *replay.Node
 	arena   *value.Arena
 	replays []*replay.Replay // by the schema's index
+	watched []*watched
 
 	encoding  encoding // of the last output
 	prospects prospects
@@ -92,6 +93,11 @@ func newSeat(n *node) (s *seat, err error) {
 	for i, step := range n.steps {
 		if step != nil {
 			s.replays[i] = s.engine.Step(step)
+		}
+	}
+	if n.group != nil {
+		for i := range n.model.invariants {
+			s.watched = append(s.watched, n.model.invariants[i].watch(s.engine, n.index)...)
 		}
 	}
 	return s, nil

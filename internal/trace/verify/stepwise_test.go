@@ -1,0 +1,84 @@
+package verify_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"instep/internal/trace/verify"
+)
+
+// Each formula is false only while n is 301 at the node with the id 2.
+func TestEachFormOfAClauseIsJudgedAtEveryStep(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	for _, text := range []string{
+		`\A p \in Node : p = 2 => n[p] # 301`,
+		`Behind /\ n[2] # 301`,
+		`\A p \in DOMAIN n : p # 2 \/ n[p] # 301`,
+		`\A p \in {q \in Node : n[q] = 301} : p # 2 /\ Level`,
+		`\A p, q \in Node : heard[p][q] >= 0 /\ <<p, n[p]>> # <<2, 301>>`,
+		`2 \notin {q \in Node : n[q] = 301}`,
+		`LET bad == 300 + 1  Fine(p) == n[p] # bad IN Fine(1 + 1)`,
+		`\A i \in n[2]..n[2] : i # 301`,
+		`n[2] \in Nat \ {301}`,
+		`pc[2] = "run" => n[2] # 301`,
+		`LogLast(log[2]) = 0 \/ "none" \in DOMAIN byText[2] \/ n[2] # 301`,
+		`1 \div (301 - n[2]) < 5 \/ n[2] > 301`,
+	} {
+		r.requireCulprit(r.run(keeperOf(r).alone(r), followingWith(text)), 1, 301)
+	}
+}
+
+func TestTheVerdictSaysWhichInvariantsWereJudgedAtEveryStep(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	stepwise := []string{
+		`\A p \in Node : n[p] >= 0 /\ \A q \in DOMAIN heard[p] : heard[p][q] \in Nat`,
+		`n[1] \in 0..n[1] * 1000000`,
+	}
+	sampled := []string{
+		"Behind",
+		`n[1] >= 0 /\ Behind`,
+		`\A i \in 1..n[1] * 10 : i > 0`,
+		`\A i \in 1..40, j \in 1..40, k \in 1..40 : i + j + k + n[1] > 0`,
+		`\A s \in SUBSET {n[1]} : s # {-1}`,
+		`n[1] \in (Nat \cup {n[1]}) \ {-1}`,
+	}
+	got := r.expect(asking(slices.Concat(sampled, stepwise)...), verify.Pass, "000 evaluated at every step", "{-1} evaluated only at")
+	if !slices.Equal(got.Stepwise, stepwise) {
+		t.Error(got)
+	}
+	older := &verify.Result{Invariants: stepwise[:1]}
+	if whole := verify.Merge(got, older); !slices.Equal(whole.Stepwise, stepwise[1:]) {
+		t.Error(whole)
+	}
+}
+
+func TestAClauseIsJudgedWhileVersionsAreMixed(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "upgrade")
+	opts := verify.Options{RoundBytes: 1 << 20}
+	for value := 10; value < r.lastN(2)-10; value += 7 {
+		opts.Invariants = []string{never(2, value)}
+		r.requireCulprit(r.run(r.recording(), opts), 2, value)
+	}
+}
+
+func TestAnInvariantThatAsksInMixedModelIsJudgedOnMixedCuts(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "upgrade")
+	r.edit("Level ==", "InMixedModel == FALSE\nSpared(p) == LET now == InMixedModel IN now \\/ p\nLevel ==")
+	r.next = r.design
+	spared := 0
+	for low := 10; low < r.lastN(2)-10; low += 10 {
+		broken := between(2, low, low+5)
+		r.requireCulprit(r.run(r.recording(), asking("Spared(TRUE) /\\ ("+broken+")")), 2, low)
+		if r.run(r.recording(), asking(fmt.Sprintf("Spared(%s)", broken), fmt.Sprintf("Spared(%s)", never(2, low)))).Result == verify.Pass {
+			spared++
+		}
+	}
+	if spared == 0 {
+		t.Error("InMixedModel excused nothing")
+	}
+}
