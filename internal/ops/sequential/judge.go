@@ -197,15 +197,18 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int) failu
 	const mostWanted = 4
 	ops = slices.DeleteFunc(slices.Clone(ops), (*operation).isIdle)
 	wanted := map[*operation][]string{} // what the specification gave in place of a reply
+	var running *search
+	c := &comparer{t, map[*operation]map[uint64][]comparison{}, func(steps int) { running.steps -= steps }}
 	follow := func(state value.Value, op *operation) ([]effect, bool) {
-		return t.effects(operator, state, op, func(reply string) {
+		return c.effects(operator, state, op, func(reply string) {
 			if len(wanted[op]) < mostWanted && !slices.Contains(wanted[op], reply) {
 				wanted[op] = append(wanted[op], reply)
 			}
 		})
 	}
 	steps := spare + stepsEach*len(ops)
-	last := newSearch(ops, t.ordered, steps, follow).run(t.init)
+	running = newSearch(ops, t.ordered, steps, follow)
+	last := running.run(t.init)
 	if last == nil {
 		return failure{}
 	}
@@ -215,8 +218,8 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int) failu
 		f.reason += fmt.Sprintf("\n    %s gives %s", t.Name, strings.Join(wanted[last], ", or "))
 	}
 	if t.ordered {
-		loose := newSearch(ops, false, steps, follow)
-		if loose.run(t.init); loose.best.at == len(loose.replies) {
+		running = newSearch(ops, false, steps, follow)
+		if running.run(t.init); running.best.at == len(running.replies) {
 			f.reason += "\n    An order exists only if the requests of a pipeline may overtake each other. " +
 				"To allow that, put `ordered = false` under [specification]."
 		}
@@ -229,35 +232,4 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int) failu
 	slices.SortStableFunc(f.bad, func(a, b workload.Attempt) int { return cmp.Compare(a.Call, b.Call) })
 	f.bad = append(f.bad, *last.Attempt)
 	return f
-}
-
-// effects applies an operator. It tells unfit of each reply that the operator gives and the client did not get.
-func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation, unfit func(string)) ([]effect, bool) {
-	result, err := t.call(operator, state, op.request)
-	if err != nil {
-		unfit("no value (" + err.Error() + ")")
-		return nil, false
-	}
-	seesAll := operator == t.whole || !t.HasKeys()
-	if len(outcomesOf(result)) == 0 {
-		unfit("no outcome")
-	}
-	var effects []effect
-	for _, outcome := range outcomesOf(result) {
-		e := effect{state: outcome.Field("state")}
-		reply := outcome.Field("reply")
-		if e.state.IsNone() || reply.IsNone() && outcome.Len() > 1 {
-			unfit(outcome.Brief(200) + ", and not [state |-> ..., reply |-> ...]")
-			continue
-		}
-		e.compared = op.Outcome == workload.Answered && !reply.IsNone() && !op.seesOthers && (seesAll || !op.keyless)
-		if e.compared {
-			if shown, fits := t.compare(op.Attempt, reply); !fits {
-				unfit(workload.Brief(shown))
-				continue
-			}
-		}
-		effects = append(effects, e)
-	}
-	return effects, result.Kind() != value.KindSet
 }
