@@ -9,6 +9,8 @@ Without the `@type`, the record gained it. The data is marked with the migration
 
 **Fix.** The compiler notes which fields are ever boxed, as it notes [those that become keys](bug-a-keyed-record-gains-no-field.md), and the change is refused unless a rule makes each boxed stored variable.
 
+A new tester (a model) then merged a record into a box with `@@`, which is done in a view of the box that the names did not leave. They do now (`TestANewFieldOfARecordThatIsMergedIntoABoxIsRefused`).
+
 **Cost.** All boxes count alike, so a record that is boxed only in a reply also asks for that rule. `forward.X = "old.X"` says that `X` needs no change.
 
 **Test.** `TestANewFieldOfABoxedRecordIsRefused` in `compile/gogen`.

@@ -15,7 +15,9 @@ A function on a constant range that is too large to build is treated as one on a
 Then I marked whatever is made from any range. A new tester (a model) showed that `with (free = (1..n) \ used)` was then built at each use, in each round of a loop:
 a step of 0.4 s took 15 s. `TestASetThatIsMadeFromARangeIsBuiltOnce` holds that.
 
-**Left as it is.** A range in a record's field is built, as the manual says of all but tests. So is a set that `with` makes from a range whose bounds vary.
+**Left as it is.** A range in a record's field is built, as the manual says of all but tests. So is a union, a difference or a filter of a range whose bounds vary, if `with` names it.
+After the second fix, another tester showed that `with (S = Upto(n))` was built again. A node now tests it, and any choice of ranges, by its text (`TestARangeThatAnOperatorGivesIsNotBuilt`).
+`verify` still builds those, and beyond its limit reports a gap.
 
 **Test.** `TestANamedRangeIsNotBuilt` in `compile/gogen`.
 

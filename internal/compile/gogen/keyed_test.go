@@ -42,6 +42,15 @@ func TestANewFieldIsRefusedWhereItWouldNotBeGained(t *testing.T) {
 	}
 }
 
+func TestANewFieldOfARecordThatIsMergedIntoABoxIsRefused(t *testing.T) {
+	t.Parallel()
+	old := tillSchema(t, "<<>>", "@type: Any;", "till := [cash |-> x] @@ till", "")
+	now := tillSchema(t, "<<>>", "@type: Any;", "till := [cash |-> x, float |-> 1] @@ till", gainsFloat)
+	if must(schema.RouteBetween(old, now)).RequireWhole() == nil {
+		t.Error("the migration is accepted, and gives the stored record no field")
+	}
+}
+
 func TestANewFieldOfABoxedRecordIsRefused(t *testing.T) {
 	t.Parallel()
 	old := tillSchema(t, "[cash |-> 0]", "@type: Any;", "till.cash := 1", "")

@@ -46,3 +46,17 @@ func TestASetThatIsMadeFromARangeIsBuiltOnce(t *testing.T) {
 		t.Errorf("the set is built %d times:\n%s", uses, code)
 	}
 }
+
+// The evaluator builds these, so only the node is run.
+func TestARangeThatAnOperatorGivesIsNotBuilt(t *testing.T) {
+	t.Parallel()
+	var archetypes []string
+	for _, names := range []string{`v = Upto(n + 1)`, `all = 1..n, v = all`, `v = IF x = 3 THEN 1..n ELSE 5..n`} {
+		archetypes = append(archetypes, `() variables x = 3, n = 1000000000; { l: with (`+names+`) { x := 4; n := 2; assert x \in v /\ 0 \notin v; }; }`)
+	}
+	for i, o := range compileAndRun(t, module(`Upto(k) == 1..k`, "", "", archetypes...)).outcomes {
+		if !o.Done {
+			t.Errorf("%s: %s", archetypes[i], o.Fault)
+		}
+	}
+}

@@ -105,6 +105,7 @@ func (c *checker) edit(t *Type, path []*Expr, op ir.Edit, args []*Expr) *Edit {
 	}
 	if t.Kind == Boxed {
 		t = boxedView(op)
+		c.noteConversion(t, BoxedType)
 	}
 	ed.View = t
 	for i, want := range operandTypes(t, op) {

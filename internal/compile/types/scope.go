@@ -87,7 +87,7 @@ func (c *checker) use(b *binding) *Expr {
 		v.Local.Name = l.Name
 		v.Local.unnamed = false
 	}
-	if l == nil || l.Value != nil || isLiteral(v) || v.apart || v.Op == OpSelf || v.Op == ir.OpBound || v.Op == OpFail || b.pinned && v.vast {
+	if l == nil || l.Value != nil || isLiteral(v) || v.apart || v.Op == OpSelf || v.Op == ir.OpBound || v.Op == OpFail || b.pinned && standsForItself(v) {
 		return v
 	}
 	if !b.pinned && (b.once || v.Op == ir.OpVar || v.Op == ir.OpRange && Total(c.op(ir.OpTuple, v.Type, v.Args...), noneKnown)) {

@@ -352,7 +352,12 @@ func madeFrom(set *Expr, sources ...*Expr) *Expr {
 }
 
 // standsForItself reports whether a name of e is better not given its value, which a test of membership does not need.
-func standsForItself(e *Expr) bool { return e.Op == OpFail || e.vast }
+func standsForItself(e *Expr) bool { return e.Op == OpFail || e.vast || e.test != nil && isRange(e) }
+
+// isRange reports whether e is a range whichever way its conditions go.
+func isRange(e *Expr) bool {
+	return e.Op == ir.OpRange || e.Op == ir.OpLet && isRange(e.Args[0]) || e.Op == ir.OpIf && isRange(e.Args[1]) && isRange(e.Args[2])
+}
 
 // isInfinite reports whether a set can be tested but not built.
 func isInfinite(set *Expr) bool { return set.Op == OpFail && set.test != nil }
