@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"strings"
 
 	"instep/internal/engine/process/deploy"
@@ -42,7 +43,18 @@ func (c *planCmd) Run(ctx context.Context, out *Output) error {
 	if key, err := cluster.KeyFile(f.TLS.Authority); err == nil && f.TLS.Member.Cert != "" {
 		warning += fmt.Sprintf("The authority's private key is kept in %s, and no machine needs it.\n", key)
 	}
-	return out.Result(notice{"planned", fmt.Sprintf("%d groups of %d in %d processes. The clients' password is in cluster.toml.\n%s"+
-		"Copy %s to each machine, and run there, with --found only at the cluster's very first start:\n  bin/node run --dir . --machine NAME --found",
-		f.Groups, f.Replicas, len(f.Hosts), warning, f.Dir)})
+	return out.Result(notice{"planned", fmt.Sprintf("%d groups of %d in %d processes. The clients' password is in cluster.toml.\n%s%s",
+		f.Groups, f.Replicas, len(f.Hosts), warning, afterPlan(f.Cluster))})
+}
+
+// afterPlan says what to do with a folder that has been planned.
+func afterPlan(c *deploy.Cluster) string {
+	for _, h := range c.Hosts {
+		if files, _ := os.ReadDir(c.DataDir(h.ID)); len(files) > 0 { // a host that has not run here has no folder
+			return fmt.Sprintf("%s has the data of machine %s, so do not copy it to another. Run this command on each machine's own folder, "+
+				"and start it there:\n  bin/node run --dir . --machine NAME", c.Dir, h.Machine)
+		}
+	}
+	return fmt.Sprintf("Copy %s to each machine, and run there, with --found only at the cluster's very first start:\n"+
+		"  bin/node run --dir . --machine NAME --found", c.Dir)
 }

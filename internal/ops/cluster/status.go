@@ -211,13 +211,21 @@ func (f *Folder) ask(ctx context.Context, host int) hostStatus {
 	return hostStatus{pid: pid, report: report, role: RoleDown}
 }
 
+// whereItsDataIs names the node's data folder. Only its own machine knows where the cluster's folder is there.
+func (n Node) whereItsDataIs() string {
+	if n.Machine == "" {
+		return n.DataDir
+	}
+	return fmt.Sprintf("%s from the cluster's folder on %s", filepath.Base(n.DataDir), n.Machine)
+}
+
 // compare fills in what a group's nodes say about each other, and reports whether the group serves.
 func compare(group []Node) (serves bool) {
 	var progress, term int64
 	for i, n := range group {
 		if isLeftOut(n, group) {
 			group[i].Problem = fmt.Sprintf("it missed a run of trust, and its group serves without it: stop host %d, empty its disk by deleting %s, and start it",
-				n.Host, n.DataDir)
+				n.Host, n.whereItsDataIs())
 			continue
 		}
 		progress = max(progress, n.progress)
