@@ -40,7 +40,7 @@ type plan struct {
 	// This check has replayed the log up to repeated in other parts. This one or an earlier one has judged it up to
 	// trusted.
 	repeated, trusted int64
-	// floor, if set, is the pin from which the nodes start beyond a failure.
+	// floor, if set, is the pin from which the nodes start after a Skip.
 	floor mirror.Pin
 	// before is how the recording ended before this part.
 	before ending
@@ -169,6 +169,15 @@ func (p *part) measure(wasLive bool) mirror.Status {
 func (p *part) contains(copied *part) bool {
 	contains, _ := record.Contains(p.Dir, copied.listed.End) // if that cannot be told, the copy is read
 	return contains && p.first().Log == copied.first().Log
+}
+
+// wasAway reports whether a host ran on another disk after a copy of its own log, given the later parts.
+// The copy then has the events that come before that disk's.
+func (p *part) wasAway(copied *part, later []*part) bool {
+	log := p.first().Log
+	return copied.first().Log == log && slices.ContainsFunc(later, func(other *part) bool {
+		return !other.isEmpty() && other.first().Log != log
+	})
 }
 
 // seek gives a reader whose next block is the one after a place, or nil if the part does not go through that.

@@ -319,6 +319,18 @@ func TestALogThatComesBackIsNoFailure(t *testing.T) {
 	}
 }
 
+// Host 1 stops, runs on two other disks, and is given the first one back. That has all that its first copy has.
+func TestALogThatComesBackWholeIsReadBeforeTheDisksThatFollowedIt(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "away-back")
+	k := keeperOf(r, 1)
+	for _, scenario := range []string{"away-0", "away-1", "away-2"} {
+		k.add(simulate(t, scenario), 1, whole, mirror.Sealed)
+	}
+	k.add(r, 1, whole, mirror.Unavailable)
+	k.eachWay(r, defaults, func(got *verify.Result) bool { return got.Result == verify.Pass && len(got.LostTails) == 3 })
+}
+
 // The copy has been trimmed, and the host's own folder has the events before it.
 func TestAForkDoesNotHideTheOlderLog(t *testing.T) {
 	t.Parallel()

@@ -92,7 +92,7 @@ func (c *cursor) next() (*part, error) {
 			c.finish(p, p.listed)
 		case !last.isOwn() || last.isEmpty() || p.isEmpty():
 			return p, nil
-		case !c.isRedundant(p, last):
+		case !c.isRedundant(p, last) || last.wasAway(p, parts[i+1:]):
 			return c.leadIn(p, last), nil
 		}
 	}

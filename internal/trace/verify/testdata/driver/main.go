@@ -240,6 +240,14 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		if scenario == "wipe-undone" {
 			restart(second, func() { second.Kill(); second.Disk.Restore(old) })
 		}
+	case "away-0", "away-1", "away-2", "away-back":
+		second.Stop()
+		old := second.Disk.Copy()
+		for _, disk := range []map[string][]byte{nil, nil, old}[:map[string]int{"away-1": 1, "away-2": 2, "away-back": 3}[scenario]] {
+			second.Disk.Restore(disk)
+			restart(second, func() {})
+			second.Stop()
+		}
 	case "rollback":
 		old := second.Disk.Copy()
 		pass()
