@@ -8,4 +8,4 @@
 
 **Fix.** Streams that are still wanted go on, and are told to be whole. The others linger for 3 s, which is longer than it takes to notice a silent host. That costs 3 s more of their traffic at each handback.
 
-**Test.** `TestAStreamIsNotLeftThinWhenTheOthersEnd` in `mirror` used to require that the wanted stream began again. It now requires that the same stream goes on and brings a message that no sender offered, and failed before the fix.
+**Test.** `TestAStreamIsNotLeftThinWhenTheOthersEnd` in `mirror` used to require that the wanted stream began again. It now requires that the same stream goes on and brings a message that no sender offered, and failed before the fix. `TestAStreamThatIsNoLongerWantedLingers` fails without the linger.

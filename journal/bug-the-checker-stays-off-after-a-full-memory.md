@@ -13,10 +13,10 @@
 **Fix.** When the pressure ends, the gauge collects and gives memory back every 5 s, for as long as each time frees 1% of the budget.
 A worker starts again once what it had is spare, which was not so when it was evicted. The message follows the memory that is spare now.
 
-**Considered.** Starting as soon as the hosts give anything back would leave the worker with a limit far below its heap for the rest of its life.
+**Later.** That [was not enough](bug-the-checker-never-gets-past-a-full-memory.md), and the rule for starting again has changed.
 
 **Cost.** At least one more collection after each spell of pressure, under the gauge's bound of a twentieth of the time.
 
-**Tests.** `TestMemoryIsGivenBackOnceThePressureHasPassed` in `process/budget`, and `TestAnEvictedWorkerStartsAgainOnceItsMemoryIsSpare` in `trace/watch`.
+**Tests.** `TestMemoryIsGivenBackOnceThePressureHasPassed` in `process/budget`, and `TestAnEvictedWorkerStartsAgainOnceItHasMoreRoom` in `trace/watch`.
 
 **Measured.** Three hosts of 256 MiB were filled until `OOM`, and all keys deleted. Checking went on after about 33 s before the fix, and 8 s after it, in two runs each. The tester's full two minutes did not show in those.

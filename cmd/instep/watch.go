@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
 	"runtime"
 
 	"instep/internal/engine/process/machine"
@@ -16,7 +17,8 @@ type watchCmd struct {
 	folderFlag
 	Machine     string `help:"This machine's name, in a cluster on several."`
 	Share       *int   `help:"Be the worker for this share."`
-	SkipFailure bool   `help:"Have the worker go on from the last checkpoints."`
+	SkipFailure bool   `help:"Have the worker go on from the last checkpoints, after a failure."`
+	SkipBacklog bool   `help:"Have it do so for lack of memory."`
 }
 
 func (c *watchCmd) Run(ctx context.Context, out *Output) error {
@@ -33,5 +35,12 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	}
 	watch.Yield()
 	verify.TuneCollector(tune.Lean)
-	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, c.SkipFailure, out.Stdout)
+	go watch.ObeyLimits(os.Stdin)
+	skip := verify.SkipNothing
+	if c.SkipFailure {
+		skip = verify.SkipFailure
+	} else if c.SkipBacklog {
+		skip = verify.SkipBacklog
+	}
+	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, skip, out.Stdout)
 }

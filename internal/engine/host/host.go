@@ -72,6 +72,8 @@ type Copy interface {
 	Send()
 	// Tick hands the network all blocks. No later one will have this clock, or a lower one.
 	Tick(clock uint64)
+	// TakeAsked gives the slots of which a checker wants a new checkpoint.
+	TakeAsked() []int
 }
 
 // Config is what a host needs.

@@ -144,6 +144,9 @@ func (h *Host) tick() {
 	h.catchUpClock()
 	if h.Copy != nil {
 		h.Copy.Tick(max(h.log.Clock(), h.wallClock()-1))
+		for _, slot := range h.Copy.TakeAsked() {
+			h.log.Hasten(slot)
+		}
 	}
 	h.takeVitals()
 	h.mesh.Tick()

@@ -24,8 +24,11 @@ type sharedSet struct {
 	holders [maxHolders]weak.Pointer[holder]
 }
 
-// sharedEntries is the size from which a table is worth sharing.
-const sharedEntries = 1024
+// A table is worth sharing from either of these sizes.
+const (
+	SharedEntries = 1024
+	SharedBytes   = 256 << 10
+)
 
 // join gives a new holder among the tables of a variable, or nil if there are too many.
 func (s *SharedTables) join(variable string) *holder {
@@ -54,7 +57,7 @@ func (s *SharedTables) join(variable string) *holder {
 func (s *SharedTables) Adopt(variable string, v value.Value) {
 	t := asByteTable(v)
 	// A table that is cloned gets entries of its own again, so its edits must have paid for the move.
-	if t == nil || t.adopted || !v.Temporary() || t.cloned || t.count < sharedEntries || t.edits < t.count {
+	if t == nil || t.adopted || !v.Temporary() || t.cloned || t.edits < t.count || t.count < SharedEntries && t.bytes < SharedBytes {
 		return
 	}
 	h := s.join(variable)

@@ -101,7 +101,11 @@ func liveHeap() int {
 }
 
 func TestEqualTablesTakeTheRoomOfOne(t *testing.T) {
-	const keys, size = 10_000, 1000
+	equalTablesTakeTheRoomOfOne(t, 10_000, 1000)
+	equalTablesTakeTheRoomOfOne(t, 100, 100_000)
+}
+
+func equalTablesTakeTheRoomOfOne(t *testing.T, keys, size int) {
 	var shared eval.SharedTables
 	build := func(tables *eval.SharedTables, letter string) value.Value {
 		table := tables.NewTableBuilder("table")

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 )
 
 // This file is the account of what the invariants and the macros have judged. Each round's events are owed a cut
@@ -195,14 +196,23 @@ func (r *run) unvouchedGaps(events int64) (gaps []Gap) {
 	return gaps
 }
 
-const skippedFailure = "its events around a failure were skipped"
+// The reasons of the gaps that a Skip leaves.
+const (
+	skippedFailure = "its events around a failure were skipped"
+	skippedBacklog = "its events were skipped, since checking them needs more memory than the hosts can leave"
+)
+
+// lacksOnlyABacklog reports whether the result would be a pass, had no follower skipped its backlog.
+func (r *Result) lacksOnlyABacklog() bool {
+	return r.Result == Gaps && len(r.Gaps) > 0 && !slices.ContainsFunc(r.Gaps, func(g Gap) bool { return !strings.HasPrefix(g.Reason, skippedBacklog) })
+}
 
 // noteAcknowledged makes sure that going on after a failure leaves a gap, even if no event has to be skipped.
 func (r *run) noteAcknowledged() {
 	isNoted := slices.ContainsFunc(r.nodes, func(n *node) bool {
 		return slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Acknowledged && !gap.isRecalled })
 	})
-	if r.SkipFailure && !isNoted {
+	if r.Skip == SkipFailure && !isNoted {
 		first := r.nodes[0]
 		first.gapAfter(first.last, AcknowledgedFailure).Acknowledged = true
 	}

@@ -344,7 +344,7 @@ func TestMarksOfACheckWithoutMacrosDoNotVouchForThem(t *testing.T) {
 func TestGoingOnAfterAFailureLeavesAGapEvenIfNothingIsSkipped(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "wipe-before")
-	r.followUntil(r.recording(), verify.Options{SkipFailure: true}, func(*verify.Result) bool { return true })
+	r.followUntil(r.recording(), verify.Options{Skip: verify.SkipFailure}, func(*verify.Result) bool { return true })
 	r.expect(defaults, verify.Gaps, "acknowledged")
 }
 

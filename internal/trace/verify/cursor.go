@@ -29,7 +29,7 @@ type cursor struct {
 	lineage   *lineage // nil if no log had a header when the check began
 	slots     []int    // of the nodes that are checked
 	follows   bool
-	skips     bool       // Options.SkipFailure, until a part has been entered
+	skips     bool       // by Options.Skip, until a part has been entered
 	marked    uint64     // the clock of the marks
 	floor     mirror.Pin // of the marks, or of that skip
 	// awaited is set by the judge when too many reads wait for this host. Cuts then wait for it too.
@@ -80,7 +80,7 @@ type stuck struct{ at, promised int64 }
 
 func newCursor(recording *Recording, id int, prior *mark, opts *Options) *cursor {
 	c := &cursor{
-		Host: recording.Hosts[id], id: id, recording: recording, follows: opts.Follow, skips: opts.SkipFailure,
+		Host: recording.Hosts[id], id: id, recording: recording, follows: opts.Follow, skips: opts.Skip != SkipNothing,
 		finished: map[string]int64{},
 	}
 	for slot, n := range c.Nodes {

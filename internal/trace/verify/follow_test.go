@@ -428,10 +428,41 @@ func TestAFollowerGoesOnPastAFailureFromTheLastCheckpoints(t *testing.T) {
 	if got := r.run(k.alone(r), following); got.Result != verify.Fail {
 		t.Fatal(got)
 	}
-	skipped := r.run(k.alone(r), verify.Options{Follow: true, SkipFailure: true})
+	skipped := r.run(k.alone(r), verify.Options{Follow: true, Skip: verify.SkipFailure})
 	again := r.run(k.alone(r), following)
 	if skipped.Result != verify.Gaps || !strings.Contains(skipped.String(), "were skipped") || !slices.Equal(again.Gaps, skipped.Gaps) {
 		t.Errorf("got %v\nand then %v", skipped, again)
+	}
+}
+
+func TestAFollowerThatSkipsItsBacklogLeavesAGapUntilAReplayHasIt(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "restarts")
+	k := keeperOf(r)
+	skipped := r.run(k.alone(r), verify.Options{Follow: true, Skip: verify.SkipBacklog})
+	r.expect(defaults, verify.Pass)
+	r.edit("ticks := ticks + 1", `ticks := IF self = 2 /\ ticks = 39 THEN 0 ELSE ticks + 1`)
+	r.expect(defaults, verify.Fail)
+	r.design = "testdata/lab"
+	r.trim(1)
+	for _, got := range []*verify.Result{skipped, r.run(k.alone(r), following), r.run(r.recording(), defaults)} {
+		isOther := func(g verify.Gap) bool { return g.Acknowledged || !strings.Contains(g.Reason, "needs more memory") }
+		if got.Result != verify.Gaps || slices.ContainsFunc(got.Gaps, isOther) {
+			t.Error(got)
+		}
+	}
+}
+
+func TestAFollowersRoundsTakeLittleOfItsMemory(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "wipe-trimmed")
+	var last, most int64
+	r.run(r.recording(), verify.Options{Follow: true, Memory: 64 << 20, Progress: func(_, bytes int64) {
+		most = max(most, bytes-last)
+		last = bytes
+	}})
+	if most > 1<<20 || last < 1<<20 {
+		t.Errorf("a round had %d bytes of %d", most, last)
 	}
 }
 

@@ -16,6 +16,7 @@ type host struct {
 	nodes        []*node // those that are checked
 	prior        *mark   // when the check began, if any
 	follows      bool
+	isOutgrown   bool         // its floor, if it has one, is for lack of memory
 	awaited      *atomic.Bool // that of its cursor
 	awaitedSince time.Time
 	contests     map[*host]*contest // by reader

@@ -197,6 +197,8 @@ func (n *node) skippedGap(outcome string, resumes int64) *Gap {
 	p := n.host.part
 	reason := "its older segments were deleted before they were checked"
 	switch {
+	case p.floor.Position > 0 && n.host.isOutgrown:
+		reason = skippedBacklog
 	case p.floor.Position > 0:
 		reason = skippedFailure
 	case p.lostAt(n.slot, p.trusted) > 0:

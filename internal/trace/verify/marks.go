@@ -28,11 +28,18 @@ type mark struct {
 	Clock uint64 `json:"clock"`
 	// WasLive says that the host's stream broke at the last place, while it was live.
 	WasLive bool `json:"was_live,omitempty"`
-	// Floor, if set, is the pin from which the check went on after a failure. No follower starts before it.
+	// Floor, if set, is the pin from which the check went on after a Skip. No follower starts before it.
 	Floor mirror.Pin `json:"floor,omitzero"`
-	Nodes []nodeMark `json:"nodes"` // by slot
+	// Outgrown says that this was a SkipBacklog.
+	Outgrown bool       `json:"outgrown,omitempty"`
+	Nodes    []nodeMark `json:"nodes"` // by slot
 
 	Log uint64 `json:"log,omitempty"` // only in version 1
+}
+
+// isOutgrown reports whether a check's floor is for lack of memory. m may be nil.
+func (m *mark) isOutgrown(skip Skip) bool {
+	return skip == SkipBacklog || skip == SkipNothing && m != nil && m.Outgrown
 }
 
 type nodeMark struct {
@@ -119,7 +126,7 @@ func (r *run) advanceMarks() error {
 		return nil
 	}
 	// A floor is known once its host's part has been entered.
-	if r.SkipFailure && slices.ContainsFunc(r.hosts, func(h *host) bool { return h.part == nil && h.loss == nil }) {
+	if r.Skip != SkipNothing && slices.ContainsFunc(r.hosts, func(h *host) bool { return h.part == nil && h.loss == nil }) {
 		return nil
 	}
 	r.noteAcknowledged()
@@ -156,6 +163,7 @@ func (r *run) awaitsVersion() (awaits bool) {
 // mark is that of the last round.
 func (h *host) mark(room *transitRoom) *mark {
 	m := &mark{Places: h.checked, Clock: h.checked.last().Clock, Nodes: make([]nodeMark, len(h.Nodes))}
+	m.Outgrown = h.isOutgrown
 	m.WasLive = h.wasLive && h.Dir == nil
 	if h.loss != nil {
 		m.WasLive = !h.loss.Unbounded && !h.loss.Damaged && h.Dir == nil

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"errors"
+	"slices"
 
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
@@ -16,9 +17,6 @@ import (
 // errMisshapen says that a checkpoint's bytes are whole, but are not the variables of its schema.
 var errMisshapen = errors.New("does not hold the node's variables")
 
-// largeTable is the number of entries from which a stored function on strings is read straight into a table.
-const largeTable = 1024
-
 // readVariable gives the value of a stored variable, for one Slot. A table shares its entries unless tables is nil.
 func readVariable(r *wire.Reader, v schema.Var, symbols []value.Value, tables *eval.SharedTables) value.Value {
 	t := v.Type
@@ -28,11 +26,23 @@ func readVariable(r *wire.Reader, v schema.Var, symbols []value.Value, tables *e
 	}
 	count := r.Count()
 	elem := newDecoder(t.Elem, symbols)
-	if count < largeTable {
-		return value.Keep(readEntries(r, a, count, readBytes, elem))
+	// A function is read straight into a table as soon as it has shown that it is large.
+	var head []value.Value // keys and values in turn
+	for left := r.Left(); len(head) < 2*count && count < eval.SharedEntries && left-r.Left() < eval.SharedBytes; {
+		head = append(head, readBytes(r, a), elem(r, a))
+	}
+	if len(head) == 2*count {
+		next := func(*wire.Reader, *value.Arena) value.Value {
+			defer func() { head = head[1:] }()
+			return head[0]
+		}
+		return value.Keep(readEntries(r, a, count, next, next))
 	}
 	table := tables.NewTableBuilder(v.Name)
-	for range count {
+	for entry := range slices.Chunk(head, 2) {
+		table.Put(entry[0], entry[1])
+	}
+	for range count - len(head)/2 {
 		table.Put(readBytes(r, a), elem(r, a))
 	}
 	if table.Owned().Len() != count {

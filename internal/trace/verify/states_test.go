@@ -2,10 +2,13 @@ package verify
 
 import (
 	"bytes"
+	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
@@ -13,7 +16,7 @@ import (
 func TestAStreamedVariableIsTheOneThatWasStored(t *testing.T) {
 	t.Parallel()
 	text, number := &schema.Type{Kind: schema.Bytes}, &schema.Type{Kind: schema.Int}
-	for _, size := range []int{0, 3, 20 * largeTable} {
+	for _, size := range []int{0, 3, 20 * eval.SharedEntries} {
 		var keys, texts, numbers []value.Value
 		for i := range size {
 			keys = append(keys, value.String("key "+strconv.Itoa(i)))
@@ -39,4 +42,35 @@ func TestAStreamedVariableIsTheOneThatWasStored(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestReplicasShareAStoredTableOfFewLargeValues(t *testing.T) {
+	const count, size = 100, 100_000
+	text := &schema.Type{Kind: schema.Bytes}
+	table := schema.Var{Name: "table", Type: &schema.Type{Kind: schema.Func, Key: text, Elem: text}}
+	var keys, texts []value.Value
+	for i := range count {
+		keys = append(keys, value.String(strconv.Itoa(i)))
+		texts = append(texts, value.String(strings.Repeat(strconv.Itoa(i%10), size)))
+	}
+	stored := value.Func(keys, texts)
+	var e encoding
+	newEncoder(table.Type, nil)(&e, stored)
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := live()
+	var shared eval.SharedTables
+	var replicas []value.Value
+	for range 5 {
+		replicas = append(replicas, readVariable(new(wire.NewStream(bytes.NewReader(e.bytes), len(e.bytes))), table, nil, &shared))
+	}
+	if held := live() - before; held > 2*count*size || !value.Equal(replicas[4], stored) {
+		t.Errorf("five replicas of %d bytes take %d", count*size, held)
+	}
+	runtime.KeepAlive(e)
+	runtime.KeepAlive(replicas)
 }

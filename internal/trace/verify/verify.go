@@ -59,9 +59,8 @@ type Options struct {
 	Alert func(*Result)
 	// Groups, unless nil, lists the only groups to check. Marks then cover those alone.
 	Groups []int
-	// SkipFailure has a follower go on from each node's last checkpoint, and not from its mark. What lies between is
-	// a gap.
-	SkipFailure bool
+	// Skip has a follower go on from each node's last checkpoint, and not from its mark. What lies between is a gap.
+	Skip Skip
 	// Guest has a follower leave the marks to another, and Endless has it go on while every host is stopped.
 	Guest, Endless bool
 	// MaxWaiting is how many reads may wait for the log of a host that does not answer. 0 means 131,072. The
@@ -77,7 +76,19 @@ type Options struct {
 	MaxTransit int
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
+	// Memory, unless it is 0, is the most that a follower can have. Its rounds take only a small part of that.
+	Memory int64
 }
+
+// Skip is the reason for which a follower leaves events out.
+type Skip int
+
+// The reasons.
+const (
+	SkipNothing Skip = iota
+	SkipFailure      // an operator has acknowledged it
+	SkipBacklog      // it needs more memory than the follower can have
+)
 
 func (o *Options) wants(group int) bool { return o.Groups == nil || slices.Contains(o.Groups, group) }
 
@@ -106,6 +117,19 @@ type run struct {
 // Run checks a recording. An error means that it could not: the design does
 // not load, a file cannot be read, or the context ended without Follow.
 func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Result, error) {
+	result, err := runFromMarks(ctx, d, recording, opts)
+	if err != nil || opts.Follow || !result.lacksOnlyABacklog() {
+		return result, err
+	}
+	// The marks take a skipped backlog for judged. A replay that does without them may have all of it.
+	recording.Marks = ""
+	if whole, err := runFromMarks(ctx, d, recording, opts); err != nil || whole.Result != Gaps {
+		return whole, err
+	}
+	return result, nil
+}
+
+func runFromMarks(ctx context.Context, d *Design, recording Recording, opts Options) (*Result, error) {
 	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
 	began := time.Now()
 	marks, err := loadMarks(&recording, &opts)
@@ -120,7 +144,9 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 		}
 		result, err := r.check(ctx, d)
 		if errors.Is(err, errNewVersion) || errors.Is(err, errUncut) || errors.Is(err, errOverlap) {
-			opts.SkipFailure = opts.SkipFailure && marks.moved.IsZero() // the marks have the floors
+			if !marks.moved.IsZero() {
+				opts.Skip = SkipNothing // the marks have the floors
+			}
 			continue
 		}
 		if err != nil {
@@ -219,7 +245,7 @@ func (r *run) prepare(d *Design) (logs *source, err error) {
 			logs.cursors = append(logs.cursors, c)
 			r.hosts = append(r.hosts, &host{
 				Host: h, id: id, prior: r.marks.Hosts[id], follows: r.Follow, awaited: &c.awaited,
-				stretch: stretch{checked: c.checked},
+				stretch: stretch{checked: c.checked}, isOutgrown: r.marks.Hosts[id].isOutgrown(r.Skip),
 			})
 		}
 	}
@@ -284,6 +310,8 @@ const (
 	leastOfALog     = 256 << 10
 	mostOfALog      = 4 << 20
 	bytesForAWorker = 8 << 20
+	// A round takes at most one part in memoryShare of Options.Memory. About four are held at a time.
+	memoryShare = 128
 	// With invariants, a recording is cut at least sampledCuts times, unless it is too short for rounds of leastRound.
 	sampledCuts = 200
 	leastRound  = 256
@@ -292,6 +320,9 @@ const (
 // roundBytes is how much of each log a round takes at most. A follower has a round for each poll in any case.
 func (r *run) roundBytes(cursors []*cursor, parts map[int][]*part) int {
 	size := min(max(roundBytes/len(cursors), leastOfALog), mostOfALog)
+	if r.Follow && r.Memory > 0 {
+		return min(size, max(int(r.Memory/memoryShare)/len(cursors), leastOfALog))
+	}
 	if r.Follow {
 		return size
 	}
@@ -461,8 +492,8 @@ func (r *run) report() error {
 	if err := r.advanceMarks(); err != nil {
 		return err
 	}
-	// The gap that a skipped failure leaves must be in the marks before anyone hears that the check has gone on.
-	if r.Report != nil && (!r.SkipFailure || !r.marks.moved.IsZero()) {
+	// The gap that a skip leaves must be in the marks before anyone hears that the check has gone on.
+	if r.Report != nil && (r.Skip == SkipNothing || !r.marks.moved.IsZero()) {
 		r.Report(r.verdict())
 	}
 	return nil

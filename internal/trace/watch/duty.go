@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,14 +26,10 @@ const (
 	// A worker that has ended is started again after a pause that doubles between these, for as long as each run is short.
 	firstPause = 500 * time.Millisecond
 	lastPause  = 30 * time.Second
-	// One that was evicted is started again when the memory that it had is spare, or else after this long.
-	evictedPause = 2 * time.Minute
 	// hostPause is the time between two looks at a host that is starting.
 	hostPause = 50 * time.Millisecond
 	// returnTime is how long a silent host has to close a gap before that shows. It may be recovering from a power cut.
 	returnTime = time.Minute
-	// leastMemory is what a worker needs to be worth starting.
-	leastMemory = 32 << 20
 )
 
 // duty is one share that a machine may have to check.
@@ -54,7 +49,8 @@ type duty struct {
 	pause    time.Duration
 
 	worker  atomic.Pointer[process]
-	evicted atomic.Int64 // the memory that the last worker had when it was killed for that, or 0
+	evicted atomic.Pointer[eviction] // nil unless that ended the last worker
+	stall   stall
 
 	client   *admin.Client
 	clientOf *deploy.Cluster // what the client was made from
@@ -286,6 +282,9 @@ func (d *duty) adopt(u *update) {
 	d.report.Problem = u.Problem
 	d.report.Skips = false
 	d.advanced = true
+	if u.Behind(time.Now()) < nearBehind {
+		d.stall = stall{}
+	}
 }
 
 // ended plans the next start of the worker.
@@ -295,9 +294,10 @@ func (d *duty) ended(err error) {
 	}
 	d.pause = min(max(2*d.pause, firstPause), lastPause)
 	d.startAt = time.Now().Add(d.pause)
-	if size := d.evicted.Load(); size > 0 {
-		d.startAt = time.Now().Add(evictedPause)
-		d.report.Problem = waitsForRoom(size)
+	e := d.evicted.Load()
+	d.noteEnd(e)
+	if e != nil {
+		d.report.Problem = e.problem()
 	} else if err != nil {
 		d.report.Problem = "checking stopped, and will start again: " + err.Error()
 	} else {
@@ -306,41 +306,29 @@ func (d *duty) ended(err error) {
 	d.log.Warn("not checking", "share", d.share.ID, "reason", d.report.Problem)
 }
 
-const noMemory = "the hosts leave no memory for checking"
-
-func waitsForRoom(size int64) string {
-	return fmt.Sprintf("checking has given up its %d MiB of memory to the hosts, and waits for room", size>>20)
-}
-
-// mayStart reports whether a worker is due and has room. It keeps the report true to the memory that is spare now.
-func (d *duty) mayStart() bool {
-	spare := d.spareMemory()
-	size := d.evicted.Load()
-	isDue := time.Now().After(d.startAt) || size > 0 && spare > size
-	switch {
-	case spare < leastMemory:
-		d.report.Problem = noMemory
-		return false
-	case size > 0 && !isDue:
-		d.report.Problem = waitsForRoom(size)
-	case size > 0 || d.report.Problem == noMemory:
-		d.report.Problem = ""
-	}
-	return isDue
-}
-
 func (d *duty) designHash() []byte {
 	hash, _ := os.ReadFile(filepath.Join(d.Dir, "bin", "design-hash")) // the worker says what is wrong with the folder
 	return hash
 }
 
 func (d *duty) start() {
-	d.evicted.Store(0)
+	d.evicted.Store(nil)
 	d.startAt = time.Now()
 	d.design = d.designHash()
-	d.keeper.Prepare(d.report.Skips)
-	p, err := startWorker(d.Tool(), d.spareMemory()/4*3, "watch", "--dir", d.Dir, "--machine="+d.name,
-		"--share", strconv.Itoa(d.share.ID), "--skip-failure="+strconv.FormatBool(d.report.Skips))
+	args := []string{"watch", "--dir", d.Dir, "--machine=" + d.name, "--share", strconv.Itoa(d.share.ID)}
+	switch {
+	case d.report.Skips:
+		args = append(args, "--skip-failure")
+		d.keeper.Prepare(true)
+	case d.mustSkipBacklog():
+		d.log.Warn("the unchecked events need more memory than the hosts can leave, and are skipped", "share", d.share.ID)
+		args = append(args, "--skip-backlog")
+		d.keeper.Prepare(true)
+		d.stall = stall{skips: d.stall.skips + 1}
+	default:
+		d.keeper.Prepare(false)
+	}
+	p, err := startWorker(d.Tool(), d.spareMemory().heapLimit(), args...)
 	if err != nil {
 		d.ended(err)
 		return
@@ -352,21 +340,6 @@ func (d *duty) stopWorker() {
 	if p := d.worker.Swap(nil); p != nil {
 		p.kill()
 	}
-}
-
-// fit kills the worker if it has more memory than there is room for, and gives what it keeps. The checker's own goroutine calls it.
-func (d *duty) fit(room int64) int64 {
-	p := d.worker.Load()
-	if p == nil || p.hasExited() {
-		return 0
-	}
-	size := resident(p.Pid)
-	if size <= room {
-		return size
-	}
-	d.evicted.Store(size)
-	_ = p.Kill() // it may have exited
-	return 0
 }
 
 // publish stores the report here, and sends it to the other machines. One that is slow to answer misses some.

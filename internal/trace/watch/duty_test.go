@@ -2,8 +2,6 @@ package watch
 
 import (
 	"errors"
-	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
@@ -75,25 +73,6 @@ func TestOnlyHostsThatFailedToAnswerAreCalledUnreachable(t *testing.T) {
 		u := &update{Silent: share.Hosts[:c.silent]}
 		if u.explainSilence(share, func(host int) bool { return host < c.down }); u.Problem != c.want {
 			t.Errorf("with %d silent and %d down: %q", c.silent, c.down, u.Problem)
-		}
-	}
-}
-
-func TestAnEvictedWorkerStartsAgainOnceItsMemoryIsSpare(t *testing.T) {
-	const size = 100 << 20
-	d := dutyOf(t, 0)
-	d.log = slog.New(slog.DiscardHandler)
-	d.report = &verdict.Report{}
-	d.evicted.Store(size)
-	d.ended(nil)
-	for _, step := range []struct {
-		spare   int64
-		problem string
-	}{{0, "leave no memory"}, {size - 1, "given up its 100 MiB"}, {size + 1, ""}} {
-		d.room = step.spare
-		starts := d.mayStart()
-		if starts != (step.problem == "") || starts != (d.report.Problem == "") || !strings.Contains(d.report.Problem, step.problem) {
-			t.Errorf("with %d bytes spare, it starts: %t, and says %q", step.spare, starts, d.report.Problem)
 		}
 	}
 }

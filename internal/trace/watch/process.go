@@ -1,15 +1,21 @@
 package watch
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +29,9 @@ type process struct {
 	exited chan struct{}
 	err    error // why it ended, if not well; valid once it has exited
 
+	limits    *os.File // its standard input, which takes a heap limit on each line
+	heapLimit int64    // the last that it was given
+
 	mu     sync.Mutex
 	latest *update
 }
@@ -30,20 +39,28 @@ type process struct {
 // startWorker runs a worker that gets only the processor time that nothing else wants, and is the first to be killed for memory.
 // Its collector aims to stay within a number of bytes. It dies with the caller.
 func startWorker(tool string, memory int64, args ...string) (*process, error) {
-	p := &process{news: make(chan struct{}, 1), exited: make(chan struct{})}
+	p := &process{news: make(chan struct{}, 1), exited: make(chan struct{}), heapLimit: memory}
 	started := make(chan error)
 	cmd := exec.Command(tool, args...)
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMEMLIMIT=", memory))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint
-	lines, err := cmd.StdoutPipe()
+	input, limits, err := os.Pipe()
 	if err != nil {
 		return nil, err
+	}
+	defer input.Close()
+	cmd.Stdin = input
+	p.limits = limits
+	lines, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, errors.Join(err, limits.Close())
 	}
 	go func() {
 		defer p.announce()
 		defer close(p.exited)
+		defer limits.Close()
 		// The child dies with this thread, which therefore lasts until it has been waited for.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
@@ -60,6 +77,26 @@ func startWorker(tool string, memory int64, args ...string) (*process, error) {
 		}
 	}()
 	return p, <-started
+}
+
+// limitHeap gives the worker's collector a new aim, if that differs by a sixteenth. One goroutine calls it.
+func (p *process) limitHeap(bytes int64) {
+	if max(bytes-p.heapLimit, p.heapLimit-bytes) <= p.heapLimit/16 {
+		return
+	}
+	_ = p.limits.SetWriteDeadline(time.Now().Add(time.Millisecond)) // a worker that is paused fills the pipe
+	if _, err := fmt.Fprintln(p.limits, bytes); err == nil {
+		p.heapLimit = bytes
+	}
+}
+
+// ObeyLimits has a worker's collector follow the room that its checker reports, until that input ends.
+func ObeyLimits(in io.Reader) {
+	for lines := bufio.NewScanner(in); lines.Scan(); {
+		if bytes, err := strconv.ParseInt(lines.Text(), 10, 64); err == nil {
+			debug.SetMemoryLimit(bytes)
+		}
+	}
 }
 
 func (p *process) read(lines *json.Decoder) {
@@ -110,10 +147,11 @@ func Yield() {
 	tune.Schedule(&unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
 }
 
-// resident is the memory that a process has in use, or 0 if it is gone.
-func resident(pid int) int64 {
-	var size, pages int64
+// resident is the memory that a process has in use, and the part of it that other processes may map too. Both are 0 if it is gone.
+func resident(pid int) (all, shared int64) {
+	var size int64
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
-	_, _ = fmt.Sscan(string(text), &size, &pages)
-	return pages * int64(os.Getpagesize())
+	_, _ = fmt.Sscan(string(text), &size, &all, &shared)
+	page := int64(os.Getpagesize())
+	return all * page, shared * page
 }

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/mirror"
-	"instep/internal/engine/process/budget"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/verdict"
@@ -47,7 +46,7 @@ type checker struct {
 	oldCopies sync.Once // deletes those of an earlier release, once the check has moved past them
 
 	mu   sync.Mutex
-	room int64 // the memory that the hosts leave to the workers
+	left allotment // by the hosts and the workers
 }
 
 // Run is a machine's checker. It returns when ctx ends, or when the machine's hosts or the cluster's folder are gone.
@@ -78,7 +77,7 @@ func Run(ctx context.Context, m machine.Machine, name string, log *slog.Logger) 
 		duties.Go(func() { d.run(ctx) })
 	}
 	for seen := time.Now(); time.Since(seen) < orphanedAfter && !c.removed(); {
-		pause := min(time.Duration(c.spareMemory()>>20)*fillPerMiB, longestLook)
+		pause := min(time.Duration(c.spareMemory().room>>20)*fillPerMiB, longestLook)
 		if machine.Sleep(ctx, max(pause, shortestLook, lookPerHost*time.Duration(len(hosts)))) != nil {
 			break
 		}
@@ -99,34 +98,12 @@ func (c *checker) removed() bool {
 // hostMemory is what the machine's hosts have in use. pids remembers their processes between calls.
 func (c *checker) hostMemory(hosts, pids []int) (used int64) {
 	for i, host := range hosts {
-		size := resident(pids[i])
+		size, _ := resident(pids[i])
 		if size == 0 {
 			pids[i] = c.Pid(host)
-			size = resident(pids[i])
+			size, _ = resident(pids[i])
 		}
 		used += size
 	}
 	return used
-}
-
-// guardMemory evicts workers, the stand-ins first, until they fit in what the hosts leave.
-func (c *checker) guardMemory(hosts int64) {
-	room := budget.OfMachine(c.Cluster, c.name) - hosts
-	for rank := range verdict.MaxCheckers {
-		for _, d := range c.duties {
-			if d.rank == rank {
-				room -= d.fit(room)
-			}
-		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.room = room
-}
-
-// spareMemory is what neither the hosts nor the workers have in use, of what they may have.
-func (c *checker) spareMemory() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.room
 }

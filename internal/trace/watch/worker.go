@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"instep/internal/engine/process/budget"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 	"instep/internal/trace/verify"
@@ -67,7 +68,7 @@ func marksFile(c *deploy.Cluster, machine string, share int) string {
 }
 
 // Work follows one share until ctx ends or an event is bad. It writes a line of JSON about once a second.
-func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, skipFailure bool, out io.Writer) error {
+func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, skip verify.Skip, out io.Writer) error {
 	shares := verdict.Shares(c)
 	if share < 0 || share >= len(shares) {
 		return fmt.Errorf("the cluster has no share %d", share)
@@ -80,8 +81,8 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 	w.cores = cores{most: runtime.GOMAXPROCS(0), measured: time.Now()}
 	w.recording.Marks = marksFile(c, machine, share)
 	options := verify.Options{
-		Follow: true, Endless: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants,
-		Report: w.progress, Alert: w.alert,
+		Follow: true, Endless: true, Skip: skip, Invariants: design.Settings.Invariants,
+		Report: w.progress, Alert: w.alert, Memory: budget.OfMachine(c, machine),
 	}
 	options.MaxHeld = min(c.DiskMiB<<20/8, verify.MaxHeld) // a host gives its pin only half of its budget
 	if len(shares) > 1 {

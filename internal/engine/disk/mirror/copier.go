@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"instep/internal/engine/disk/record"
 )
@@ -34,6 +35,7 @@ type Task struct {
 type Copier struct {
 	Task
 	intake
+	wantsSave atomic.Bool // the next Advice is to have Save
 
 	mu    sync.Mutex
 	parts []*stored // oldest first

@@ -148,13 +148,20 @@ func (k *Keeper) Release(pins map[int]Pin) {
 	}
 }
 
-// Prepare is Copier.Prepare for each host, and Copier.SkipAhead for a check that skips a failure.
+// Prepare is Copier.Prepare for each host, and Copier.SkipAhead for a check that skips events.
 func (k *Keeper) Prepare(skips bool) {
 	for _, copier := range k.copiers {
 		copier.Prepare()
 		if skips {
 			copier.SkipAhead()
 		}
+	}
+}
+
+// AskForCheckpoints has each host that answers save the share's nodes soon, for a check that may have to start there.
+func (k *Keeper) AskForCheckpoints() {
+	for _, copier := range k.copiers {
+		copier.wantsSave.Store(true)
 	}
 }
 
@@ -282,7 +289,7 @@ func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn, generati
 	fed := heard
 	for pause := busyPause; ; {
 		isLast := ctx.Err() != nil
-		if advice := (Advice{c.Released(), k.isThin()}); advice != told || time.Since(toldAt) >= adviseEvery {
+		if advice := (Advice{c.Released(), k.isThin(), c.wantsSave.Swap(false)}); advice != told || time.Since(toldAt) >= adviseEvery {
 			told = advice
 			toldAt = time.Now()
 			_ = conn.SetWriteDeadline(toldAt.Add(adviseEvery))

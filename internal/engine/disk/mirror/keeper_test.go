@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -123,5 +124,63 @@ func TestAKeeperLeavesAMachineThatIsReplacedWhileItRuns(t *testing.T) {
 		if h == successor && !statuses[0].WasLive {
 			t.Errorf("nothing shows where the old machine's log was left: %+v", statuses[0])
 		}
+	}
+}
+
+// keeping starts a keeper of one host, and gives a function that waits for a status of its copy.
+func keeping(t *testing.T, h *host) (k *mirror.Keeper, client *admin.Client, await func(what string, holds func(mirror.Status) bool)) {
+	checker := machine(t)
+	checker.Hosts[0].Admin, _ = h.serve()
+	client, err := admin.NewClient(checker)
+	must(t, err)
+	share := verdict.Share{Groups: []int{0}, Hosts: []int{0}, Checkers: []string{"first"}}
+	k, err = mirror.OpenKeeper(checker, "first", share, mirror.NewRoom(checker, ""), slog.New(slog.DiscardHandler))
+	must(t, err)
+	t.Cleanup(k.Close)
+	await = func(what string, holds func(mirror.Status) bool) {
+		t.Helper()
+		var status mirror.Status
+		for deadline := time.Now().Add(20 * time.Second); !holds(status); time.Sleep(5 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("it never happened that %s: %+v", what, status)
+			}
+			h.source.Tick(clock.Add(1_000_000))
+			parts, err := mirror.Parts(mirror.Files(checker), 0, 0)
+			if must(t, err); len(parts) > 0 {
+				status, _ = parts[0].Status() // a damaged one is not live
+			}
+		}
+	}
+	k.Keep(share.Hosts, client)
+	await("the copy was live", func(s mirror.Status) bool { return s.State == mirror.Live })
+	return k, client, await
+}
+
+// A host is known to be dead after 2 s of silence. A stream that is ended sooner does not show where its log ended.
+func TestAStreamThatIsNoLongerWantedLingers(t *testing.T) {
+	k, client, await := keeping(t, startHost(t, machine(t), 0, 0))
+	began := time.Now()
+	await("the stream ended", func(s mirror.Status) bool {
+		k.Keep(nil, client)
+		return s.End.Position > 0 && s.State != mirror.Live
+	})
+	if lasted := time.Since(began); lasted < 3*time.Second {
+		t.Errorf("it ended after %v", lasted)
+	}
+}
+
+func TestAHostIsAskedOnceForTheCheckpointsOfAShare(t *testing.T) {
+	h := startHost(t, machine(t), 0, 0)
+	k, _, await := keeping(t, h)
+	k.AskForCheckpoints()
+	var asked []int
+	await("the host was asked", func(mirror.Status) bool {
+		asked = append(asked, h.source.TakeAsked()...)
+		return len(asked) > 0
+	})
+	began := time.Now()
+	await("more advice had come", func(mirror.Status) bool { return time.Since(began) > 1500*time.Millisecond })
+	if asked = append(asked, h.source.TakeAsked()...); !slices.Equal(asked, []int{0}) {
+		t.Errorf("it was asked for slots %v", asked)
 	}
 }

@@ -74,6 +74,8 @@ type Advice struct {
 	Pin Pin `json:"pin"`
 	// Thin says that the keeper has live streams from all the share's hosts, so that a message need come only from its sender.
 	Thin bool `json:"thin,omitempty"`
+	// Save asks for a new checkpoint of each of the stream's nodes.
+	Save bool `json:"save,omitempty"`
 }
 
 // notice is what a host tells a keeper beside its log.

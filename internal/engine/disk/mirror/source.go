@@ -29,6 +29,7 @@ type Source struct {
 	streams []*Stream
 	sizes   []int64    // by slot: of the last checkpoint
 	read    [][]string // by slot: the large messages that have come since its last block
+	asked   []int      // the slots of which a keeper wants a new checkpoint
 
 	pinning sync.Mutex
 	pins    []int64 // by slot
@@ -158,6 +159,15 @@ func (s *Source) Tick(clock uint64) {
 		}
 		t.send()
 	}
+}
+
+// TakeAsked gives the slots of which keepers have asked for a new checkpoint since the last call.
+func (s *Source) TakeAsked() []int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	asked := s.asked
+	s.asked = nil
+	return asked
 }
 
 // Close sends what the network takes at once, and ends the streams that ServeHTTP has begun.

@@ -198,6 +198,11 @@ func (t *Stream) closeReader() {
 func (t *Stream) Advise(a Advice) error {
 	t.source.mu.Lock()
 	t.thin = a.Thin
+	for slot, wanted := range t.wanted {
+		if a.Save && wanted && !slices.Contains(t.source.asked, slot) {
+			t.source.asked = append(t.source.asked, slot)
+		}
+	}
 	t.source.mu.Unlock()
 	return t.source.pin(t.wanted, a.Pin)
 }
