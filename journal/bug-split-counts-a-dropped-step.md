@@ -11,6 +11,6 @@ The test of urgent work, which evaluates copies of guards within other steps, ke
 
 **Test.** `TestWhatCountsAsCompared`.
 
-**What is left.** A step counts although its reply may be held when a constraint ends the run. Across a cut, a `with` counts where it is bound.
+**[What is left.](bug-split-passes-a-case-that-another-hides.md)** A step counts although its reply may be held when a constraint ends the run. Across a cut, a `with` counts where it is bound.
 
 **Cost.** See [the operands](bug-split-counts-an-operand-that-never-decided.md).

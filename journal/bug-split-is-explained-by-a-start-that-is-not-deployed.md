@@ -10,4 +10,4 @@
 
 **Test.** `TestAStartThatNoNodeHasExplainsNothing`.
 
-**Cost.** A branch that only another start reaches now needs a waiver, and the model's set must have the chosen value.
+**Cost.** A branch that only another start reaches now needs a waiver.

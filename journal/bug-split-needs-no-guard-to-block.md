@@ -12,6 +12,6 @@
 
 **A wrong guess.** That only guards which read `Flushed` or a lazy variable matter. With an early "ok" and `await count < 10`, a crash lets a node confirm more than ten.
 
-**What is left.** A `with` over another set need not have been empty.
+**What was left.** A `with` over another set [did not have to be empty](bug-split-needs-no-empty-choice-behind-a-variable.md).
 
 **Cost.** See [the operands](bug-split-counts-an-operand-that-never-decided.md).

@@ -1,7 +1,6 @@
 package coverage
 
 import (
-	"cmp"
 	"slices"
 
 	"instep/internal/checker/compiled"
@@ -97,7 +96,6 @@ type tracer struct {
 	at       ir.Stmt
 	behind   []ir.Stmt // what the demanded outcome leads to
 	blocks   bool      // that outcome only blocks the step, or leaves it idle
-	whole    *ir.Expr  // the condition of which the expression at hand is an operand, at any depth
 	followed map[demanded]bool
 }
 
@@ -159,21 +157,16 @@ func (t tracer) require(e *ir.Expr, holds bool) bool {
 		return true
 	}
 	t.miss(ev, e.Pos, at.Name(compiled.Brief(at.Syntax.String())+ev.outcome.path+" is "+value.Bool(holds).String()))
-	if !t.blocks && !hasCome {
+	if t.blocks || hasCome {
+		t.note(ev, t.at, nil) // it leads only to code that was compared
+		t.isGuard[ev] = true
+	} else {
 		t.note(ev, t.at, t.behind)
-	} else if t.wording[ev] == "" {
-		whole := t.source.Exprs[cmp.Or(t.whole, e).Pos].Syntax
-		t.wording[ev] = cmp.Or(whole, at.Syntax).String()
 	}
 	return false
 }
 
 func (t tracer) followParts(e *ir.Expr, d demand) {
-	if slices.Contains([]ir.Op{ir.OpAnd, ir.OpOr, ir.OpNot, ir.OpImplies}, e.Op) {
-		t.whole = cmp.Or(t.whole, e)
-	} else {
-		t.whole = nil
-	}
 	for _, b := range e.Binders {
 		t.follow(b.Set, anyValue)
 	}

@@ -93,12 +93,29 @@ func (w *ways) flushedViews() []string {
 	return slices.Collect(maps.Values(places))
 }
 
+// levelParts names the constants that the design's level is made of, such as a list of its new commands.
+func (w *ways) levelParts() map[string]bool {
+	parts := map[string]bool{}
+	ir.ReachStmts(w.all, func(level *ir.Expr) {
+		if level.Op != ir.OpCall || calledName(level) != w.settings.Level {
+			return
+		}
+		ir.Reach(func(e *ir.Expr) {
+			if e.Op == ir.OpCall && len(e.Args) == 0 && w.constants.program.IsConstant(e) {
+				parts[e.Def.Name] = true
+			}
+		}, level)
+	})
+	return parts
+}
+
 // digester spells out a way down to the variables and their initial values: with the operators that it calls,
 // the names that it uses, and the steps that only it goes to.
 type digester struct {
 	*ways
 	text hash.Hash
 	met  map[any]bool
+	free map[string]bool // the definitions whose bodies are left out
 }
 
 // digest includes the design's splits, since a new one can change what the way finds in a variable.
@@ -109,8 +126,8 @@ func (w *ways) digest(way event, splits []string) string {
 	if way.mode != "" || way.outcome.isConstant {
 		c = code{body: w.all} // its value may matter anywhere
 	}
-	if text := w.wording[way]; text != "" {
-		d.say(text)
+	if w.isGuard[way] && len(c.body) == 0 {
+		d.free = w.levelParts() // its waiver is for every level, or each added command would end it
 	}
 	for _, s := range c.at {
 		d.say(w.within[s])
@@ -187,7 +204,7 @@ func (d *digester) exprs(roots ...*ir.Expr) {
 			case e.Op == ir.OpCall:
 				d.say(e.Def.Name)
 				// A waiver is for groups of every size.
-				if calledName(e) != d.settings.Replicas && d.isNew([2]any{e.Def.Pos, e.Def.Name}) {
+				if calledName(e) != d.settings.Replicas && !d.free[e.Def.Name] && d.isNew([2]any{e.Def.Pos, e.Def.Name}) {
 					d.names(e.Def.Params...)
 					d.exprs(e.Def.Body)
 				}

@@ -20,7 +20,6 @@ var outside = []layout.Kind{layout.KindPort, layout.KindTimer, layout.KindDetect
 type origins struct {
 	outer    []*ir.Bound // only self and what comes from outside
 	received []*ir.Bound // only that and messages
-	outdated []*ir.Bound // a flushed view or a lazy variable, among other things
 }
 
 func (o *origins) addOuter(name *ir.Bound) {
@@ -45,15 +44,7 @@ func (o *origins) add(name *ir.Bound, from ...*ir.Expr) {
 		o.addOuter(name)
 	case ir.DependsOnlyOn(all, o.received...):
 		o.received = append(o.received, name)
-	case o.isOutdated(all):
-		o.outdated = append(o.outdated, name)
 	}
-}
-
-func (o *origins) isOutdated(e *ir.Expr) bool {
-	return ir.Reaches(e, func(e *ir.Expr) bool {
-		return e.Op == ir.OpFlushed || e.Var != nil && e.Var.Lazy || e.Op == ir.OpBound && slices.Contains(o.outdated, e.Bound)
-	})
 }
 
 // isBeyondSplits reports whether a condition is only about what comes from outside, or asks which kind a message is.
@@ -81,7 +72,7 @@ func (w *ways) isTags(e *ir.Expr) bool {
 	return v != value.None && (!isOther(v) || v.Kind() == value.KindSet && !slices.ContainsFunc(v.Items(), isOther))
 }
 
-// requireSizes demands a batch of two, a second round of a loop, and no choice at all in a set that a split changes. s is in body.
+// requireSizes demands a batch of two, a second round of a loop, and no choice at all in a set that a split may change. s is in body.
 func (w *ways) requireSizes(s ir.Stmt, body []ir.Stmt) {
 	require := func(ev event, pos diag.Pos, name string, behind []ir.Stmt) {
 		if !w.happened[ev] {
@@ -99,7 +90,7 @@ func (w *ways) requireSizes(s ir.Stmt, body []ir.Stmt) {
 			require(roundsEvent(s), s.Pos, at.Name("a second round of "+at.Text), s.Body)
 		}
 	case *ir.Choose:
-		if written && s.Set.Op != ir.OpSet && w.origins.isOutdated(s.Set) {
+		if written && s.Set.Op != ir.OpSet && !ir.DependsOnlyOn(s.Set, w.origins.outer...) {
 			require(emptyEvent(s), s.Pos, at.Name("no choice for "+s.Name.Name+" in "+at.Text), body)
 		}
 	}

@@ -27,8 +27,8 @@ type ways struct {
 	probed    map[event]bool
 	happened  map[event]bool
 	missed    map[event]unrun
-	// wording has the whole condition, as written, of each missed outcome that only blocks, or that came but never decided.
-	wording map[event]string
+	// isGuard has each missed outcome that only blocks, or that came but never decided.
+	isGuard map[event]bool
 
 	// These have the code that ran, without what is behind a branch that did not.
 	isCompiled map[any]bool             // statements and expressions
@@ -55,7 +55,7 @@ type unrun struct {
 func Unrun(design *ir.Design, settings project.Settings, splits []string, comparisons []Evidence) (holes []Hole, waived int, err error) {
 	w := &ways{
 		design: design, settings: settings, constants: constantsOf(design, settings),
-		probed: map[event]bool{}, happened: happenedIn(comparisons), missed: map[event]unrun{}, wording: map[event]string{},
+		probed: map[event]bool{}, happened: happenedIn(comparisons), missed: map[event]unrun{}, isGuard: map[event]bool{},
 		isCompiled: map[any]bool{}, acts: map[compiled.Branch]bool{},
 		lets: map[*ir.Bound]*ir.Expr{}, ranges: map[*ir.Bound][]*ir.Expr{},
 		code: map[event]code{}, steps: map[string][]*ir.Step{}, within: map[ir.Stmt][]string{},

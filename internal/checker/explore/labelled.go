@@ -20,6 +20,8 @@ type Graph struct {
 	Labels  []value.Value
 	// Failure is the nearest step that could not be evaluated, if any. The graph lacks such steps.
 	Failure *Result
+	// Dropped has the steps that a constraint keeps out of the graph, by the state that they start from.
+	Dropped map[uint32][]Drop
 	// Hit lists the probes that the search hit.
 	Hit []int
 
@@ -30,6 +32,17 @@ type Graph struct {
 
 // Edge is a step to a state. Label is an index into Graph.Labels.
 type Edge struct{ To, Label uint32 }
+
+// Drop is a step that fails a constraint. Changed has the indices of the variables that it changes.
+type Drop struct {
+	Label   uint32
+	Changed []int
+}
+
+type recordedDrop struct {
+	Drop
+	from uint64 // a fingerprint
+}
 
 // Path is an initial state and steps from it.
 type Path struct {
@@ -83,6 +96,15 @@ func (w *worker) takeLabel(o *outcome) {
 		o.label = o.changes[last].id
 		o.changes = o.changes[:last]
 	}
+}
+
+// drop notes that a step from the state being expanded fails a constraint.
+func (w *worker) drop(o *outcome) {
+	var changed []int
+	for _, c := range o.changes {
+		changed = append(changed, w.store.slots[c.slot].variable)
+	}
+	w.dropped = append(w.dropped, recordedDrop{Drop{o.label, slices.Compact(changed)}, w.at.hash})
 }
 
 // stumble notes a step that failed in the state with this index, and lets the search go on.
@@ -147,6 +169,13 @@ func (s *search) joinLabelled() *Graph {
 		}
 		for _, e := range edges {
 			last = max(last, uint32(e.label))
+		}
+	}
+	g.Dropped = map[uint32][]Drop{}
+	for _, w := range s.workers {
+		for _, d := range w.dropped {
+			g.Dropped[numbers[d.from]] = append(g.Dropped[numbers[d.from]], d.Drop)
+			last = max(last, d.Label)
 		}
 	}
 	g.Edges = make([]Edge, g.Ends[len(g.Ends)-1])

@@ -30,7 +30,8 @@ type worker struct {
 	changes    []change  // of those
 	successors []successor
 	edges      []successor // those that meet the constraints, if the graph is recorded
-	index      uint32      // of the state being expanded, in its level
+	dropped    []recordedDrop
+	index      uint32 // of the state being expanded, in its level
 	generated  int64
 	output     chunkWriter
 	recorder   recorder
@@ -293,6 +294,8 @@ func (w *worker) visit(s successor, from origin, depth int) error {
 		if w.graph {
 			w.edges = append(w.edges, s)
 		}
+	} else if w.labelled {
+		w.drop(s.outcome)
 	}
 	err = w.require(w.stepwise)
 	if added {

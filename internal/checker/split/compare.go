@@ -38,9 +38,10 @@ type step struct {
 	to    []uint32
 }
 
-// after gives each event that can come next from one of the states. Steps that clients cannot see may go before it.
-func (f *follower) after(states []uint32) map[string]*step {
-	next := map[string]*step{}
+// after gives each event that can come next from one of the states. Steps that clients cannot see may go before it,
+// and reached has the states that those lead through.
+func (f *follower) after(states []uint32) (next map[string]*step, reached []uint32) {
+	next = map[string]*step{}
 	queue := slices.Clone(states)
 	for _, s := range queue {
 		f.marked.add(s)
@@ -63,7 +64,7 @@ func (f *follower) after(states []uint32) map[string]*step {
 	for _, step := range next {
 		step.to = sortedSet(step.to)
 	}
-	return next
+	return next, queue
 }
 
 func sortedSet[T uint32 | world](items []T) []T {
@@ -81,8 +82,8 @@ const mostCandidates = 32
 // extraHistory finds a short history that split has and unsplit has not, or nil. It prefers one that ends in a reply,
 // as a request can differ only because a client of the model looks at more than its port, and then one whose replies
 // the model's clients all take. It follows each history with the set of states that it can lead to in each graph,
-// and counts the pairs of sets that it met.
-func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, classes int) {
+// and counts the pairs of sets that it met. lone is the first step on the way that a constraint drops in split alone.
+func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, lone *loneOverrun, classes int) {
 	type pair struct {
 		history []string
 		split   []uint32
@@ -99,8 +100,11 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 		p := queue[0]
 		queue[0] = pair{}
 		queue = queue[1:]
-		has := f.after(p.split)
+		has, reached := f.after(p.split)
 		options := x.after(p.unsplit)
+		if lone == nil {
+			lone = findLoneOverrun(p.history, split, reached, unsplit, options.reached)
+		}
 		for _, event := range slices.Sorted(maps.Keys(has)) {
 			history := append(slices.Clip(p.history), event)
 			replies := split.replies[has[event].label]
@@ -119,9 +123,9 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 					continue
 				}
 				if _, allTaken := split.pathOf(history); allTaken {
-					return history, len(seen) + 1
+					return history, lone, len(seen) + 1
 				} else if candidates++; candidates == mostCandidates {
-					return extra, len(seen) + 1
+					return extra, lone, len(seen) + 1
 				}
 				continue
 			}
@@ -131,5 +135,5 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 			}
 		}
 	}
-	return extra, len(seen) + 1
+	return extra, lone, len(seen) + 1
 }

@@ -1,17 +1,24 @@
 package split
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"instep/internal/selftest/known"
 )
 
 func beforeAdd(text string) edit { return edit{"count := count + 1;", text + " count := count + 1;"} }
+
+func constrained(bound string, more ...edit) []edit {
+	return append([]edit{{"*)\n=====", "*)\nSmall == " + bound + "\n====="}, {"CONSTANTS\n", "CONSTRAINT Small\nCONSTANTS\n"}}, more...)
+}
 
 // A way counts only where it had a say in a step that was compared, or blocked one.
 func TestWhatCountsAsCompared(t *testing.T) {
 	t.Parallel()
 	const tenth = `count % 10 = 0`
-	bounded := []edit{{"*)\n=====", "*)\nSmall == count[1] <= 1\n====="}, {"CONSTANTS\n", "CONSTRAINT Small\nCONSTANTS\n"}}
+	bounded := constrained("count[1] <= 1")
 	for _, c := range []struct {
 		name, condition string
 		edits           []edit
@@ -35,6 +42,13 @@ func TestWhatCountsAsCompared(t *testing.T) {
 		{"an if that was never idle", isNew, []edit{{"port[self] := Reply(r, -1);", "if (Flushed(count) < 9) { port[self] := Reply(r, -1); };"}}, "Flushed(count) < 9 is FALSE"},
 		{"an if that never blocked", isNew, []edit{beforeAdd("if (Flushed(count) > 8) { await FALSE; };")}, "Flushed(count) > 8 is TRUE"},
 		{"a choice that was never empty", isNew, []edit{beforeAdd(`with (n \in Flushed(count)..9) { looks := 0; };`)}, "no choice for n"},
+		{"one behind a variable", isNew, []edit{beforeAdd(`looks := Flushed(count); with (n \in looks..9) { looks := 0; };`)}, "no choice for n"},
+		{"one that no split feeds", isNew, []edit{beforeAdd(`with (n \in count..9) { looks := 0; };`)}, "no choice for n"},
+		{"a choice that was empty", isNew, []edit{beforeAdd(`with (n \in count..0) { looks := 0; };`)}, ""},
+		{"a choice from the request alone", isNew, []edit{beforeAdd(`with (n \in r.seq..9) { looks := 0; };`)}, ""},
+		{"a step that only the split model drops", isNew, constrained("count[1] <= 1", beforeAdd("await Flushed(count) < 1;")), "changes count in the split model alone"},
+		{"one beside a step that both drop", isNew, constrained(`count[1] <= 1 /\ looks[1] <= 1`, beforeAdd("await Flushed(count) < 1;")), "in the split model alone"},
+		{"steps that both drop", isNew, constrained(`count[1] <= 1 /\ looks[1] <= 1`), ""},
 		{"an await that blocked", isNew, []edit{beforeAdd("await count < 1;")}, ""},
 		{"one that blocked behind a name", isNew, []edit{beforeAdd("with (isFirst = count < 1) { await isFirst; };")}, ""},
 		{"an if that blocked", isNew, []edit{beforeAdd("if (count > 0) { await FALSE; };")}, ""},
@@ -87,6 +101,80 @@ func TestAWaiverOfAGuardOrOfAnOperandThatNeverDecidedIsForItsCondition(t *testin
 	r := judged(t, variant(t, p.Dir, edit{"10 = 0 \\/ " + isNew + ")", "10 = 0 \\/ ~(r.conn \\in adders))"}), small)
 	if len(r.Unrun) != 1 || !strings.Contains(r.Err().Error(), "count % 10 = 0 is TRUE; its code has changed") {
 		t.Errorf("after a change to the other operand, got\n%s", r)
+	}
+}
+
+func TestAWaiverOfAGuardLapsesWithWhatItsStatementUses(t *testing.T) {
+	t.Parallel()
+	edits := []edit{define("Room(n) == n >= 0"), beforeAdd("with (sold = Flushed(count)) { await Room(sold); };")}
+	holes := judged(t, guarded(t, isNew, "", edits...), small).Unrun
+	if len(holes) != 1 {
+		t.Fatalf("got %v", holes)
+	}
+	p := guarded(t, isNew, waive(holes[0].Name), edits...)
+	if r := judged(t, p, small); r.Verdict != Pass {
+		t.Fatalf("got\n%s", r)
+	}
+	for _, e := range []edit{{"Room(n) == n >= 0", "Room(n) == n < 10"}, {"sold = Flushed(count)", "sold = 9 - Flushed(count)"}} {
+		if r := judged(t, variant(t, p.Dir, e), small); r.Verdict != Incomplete || !strings.Contains(r.Err().Error(), "its code has changed") {
+			t.Errorf("with %s, got\n%s", e.new, r)
+		}
+	}
+}
+
+func TestAWaiverOfAGuardIsForEveryLevel(t *testing.T) {
+	t.Parallel()
+	edits := []edit{define("New == <<1>>\nLevel == Cardinality(DOMAIN New)"), {"EXTENDS Integers, Instep, Askers", "EXTENDS Integers, FiniteSets, Instep, Askers"},
+		beforeAdd("await count + Level > 0;")}
+	const settings = "level = 'Level'\n"
+	holes := judged(t, guarded(t, isNew, settings, edits...), small).Unrun
+	if len(holes) != 1 {
+		t.Fatalf("got %v", holes)
+	}
+	p := guarded(t, isNew, settings+waive(holes[0].Name), append(edits, edit{"New == <<1>>", "New == <<1, 2>>"})...)
+	if r := judged(t, p, small); r.Verdict != Pass {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+// Down(-1) is TRUE, but only after 2,000 calls. To find that out in each step would make the comparison a hundred times slower.
+func TestARecursionIsNotFollowedFarPastItsBaseCase(t *testing.T) {
+	t.Parallel()
+	r := judged(t, guarded(t, isNew, "", twoOps, define("RECURSIVE Down(_)\nDown(n) == n = 0 \\/ n = -2000 \\/ Down(n - 1)"),
+		beforeAdd("looks := IF Down(count) THEN 1 ELSE 0;")), small)
+	if said := r.String(); !strings.Contains(said, "n = -2000 is TRUE") || strings.Contains(said, "n = 0 is TRUE") {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestAStartMayLieBeyondTheModelsBound(t *testing.T) {
+	t.Parallel()
+	p := guarded(t, isNew, "constants.Most = '1000'\ninitial.limit = '100'\n", define("CONSTANT Most"), bound("Most = 2"),
+		edit{"adders = {}, ", `limit \in 1..Most, adders = {}, `}, beforeAdd("looks := limit;"))
+	if r := judged(t, p, small); r.Verdict != Pass {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+// The first design misses its own write at every tenth count, and the second serves an add that its guard forbids.
+func TestWaysThatOnlyShowBeyondTheBoundsDoNotPass(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		condition string
+		edits     []edit
+	}{
+		"conditions in a row": {"IF count % 10 = 0 THEN TRUE ELSE " + isNew, nil},
+		"a drop behind another": {isNew, constrained("count[1] <= 1", beforeAdd("await Flushed(count) < 1;"),
+			edit{"with (r = port[self]) {", "either { count := count + 1; copy := count; } or with (r = port[self]) {"})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var wrong error
+			if r := judged(t, guarded(t, c.condition, "", c.edits...), small); r.Verdict == Pass {
+				wrong = fmt.Errorf("got %s", r.Verdict)
+			}
+			known.Issue(t, "split-passes-a-case-that-another-hides", wrong)
+		})
 	}
 }
 

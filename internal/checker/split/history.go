@@ -24,6 +24,7 @@ type graph struct {
 	// restarts has the acts that are faults, each with the act of a plain restart of the same node.
 	restarts map[string]string
 	ordered  func(port string) bool
+	overruns map[uint32][]overrun // by state
 }
 
 // reply is one that reaches a port. Those of one lane are seen in order.

@@ -99,6 +99,7 @@ func (m *models) graph(mode fault.Mode, name string) (*graph, error) {
 	g := newGraph(labelled, func(port string) bool { return !m.project.Resources[port].RepliesOnce() })
 	// With urgent work, the unsplit model may need an earlier restart just to keep a node from a step.
 	g.showFaults(len(m.bounds.Urgent) == 0)
+	g.noteOverruns(m.design, model)
 	return g, nil
 }
 
@@ -118,7 +119,7 @@ func (m *models) compare() (split *graph, err error) {
 	if split, err = m.graph(fault.Split, "split model"); err != nil {
 		return nil, err
 	}
-	extra, classes := extraHistory(m.ctx, split, unsplit)
+	extra, lone, classes := extraHistory(m.ctx, split, unsplit)
 	if slices.ContainsFunc(extra, func(event string) bool { return strings.HasSuffix(event, fault.LostWitness) }) {
 		// A node can lose its witness in this way even without splits. That model is larger, so it comes second.
 		wider, err := m.graph(fault.UnsplitLosingWitness, "unsplit model with lost witnesses")
@@ -127,7 +128,7 @@ func (m *models) compare() (split *graph, err error) {
 		}
 		if wider.Failure == nil || m.stranger != nil {
 			unsplit = wider
-			extra, classes = extraHistory(m.ctx, split, unsplit)
+			extra, lone, classes = extraHistory(m.ctx, split, unsplit)
 		}
 	}
 	done := Comparison{Config: m.config, Bounds: m.bounds.String(), UnsplitStates: unsplit.States(), SplitStates: split.States(), Classes: classes}
@@ -144,6 +145,9 @@ func (m *models) compare() (split *graph, err error) {
 		m.Trace = split.Failure.Trace
 		m.refuse(nil, "a node stops, which it never does in the unsplit design, within the bounds of "+m.config)
 	default:
+		if lone != nil {
+			m.uncompared = cmp.Or(m.uncompared, lone.reason(m.config))
+		}
 		m.noteHardCases(split)
 	}
 	return split, nil

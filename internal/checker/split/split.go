@@ -70,6 +70,8 @@ type judge struct {
 	declared []fault.Declaration // in the compiled design
 	cases    [][]*hardCase       // for each declared split, which come first in Splits
 	evidence []coverage.Evidence
+	// uncompared tells of a step that only a split model has, and that a constraint drops. A later comparison may still refuse.
+	uncompared string
 }
 
 // Check judges every split of the design. An error means that the input is at fault.
@@ -107,6 +109,10 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 		if j.Verdict != Pass {
 			return j.Result, nil
 		}
+	}
+	if j.uncompared != "" {
+		j.giveUp(j.uncompared)
+		return j.Result, nil
 	}
 	j.conclude()
 	if j.Verdict == Pass && len(j.cases) > 0 {

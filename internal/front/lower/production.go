@@ -22,6 +22,8 @@ type Binding struct {
 	Type string
 	// Initial, if set, is TLA+ text that chooses the value of a variable that is declared with \in.
 	Initial string
+	// Unbounded lets Initial lie outside the variable's set, which a model's constants may have shrunk.
+	Unbounded bool
 }
 
 // Unmapped is the Macro of a view that a Binding made.
@@ -82,6 +84,9 @@ func (a *algorithm) chosen(v *declared, set *ir.Expr, sc scope) *ir.Expr {
 	choice, err := syntax.ParseExpr("the initial value of "+v.Name, text)
 	a.l.parsed(err)
 	v.InitIn = false
+	if a.l.opts.Bindings[v.Name].Unbounded {
+		return a.l.expr(choice, sc)
+	}
 	return named("chosen", a.l.expr(choice, sc), func(value *ir.Expr) *ir.Expr {
 		outside := str(v.Pos, "the value under [initial] is not among those that "+v.Short+" may start with")
 		return op(ir.OpIf, v.Pos, op(ir.OpAssert, v.Pos, op(ir.OpIn, v.Pos, value, set), outside), value, value)

@@ -28,6 +28,9 @@ func (m *Machine) probedJunction(tests []func() bool, and bool) func() bool {
 	}
 }
 
+// pastBaseCase is how many calls deeper a recursion is followed into an operand that it skips. Past its base case it may never end.
+const pastBaseCase = 64
+
 // settles reports whether the operands that a junction skips would give its result too. One that has no value does not.
 func (m *Machine) settles(skipped []func() bool, and bool) bool {
 	if len(skipped) == 0 {
@@ -36,10 +39,14 @@ func (m *Machine) settles(skipped []func() bool, and bool) bool {
 	var err *Error
 	probes := len(m.path)
 	m.aside = true
+	if len(m.calls) > 0 {
+		m.asideDepth = len(m.calls) + pastBaseCase
+	}
 	settled := m.Try(func() value.Value {
 		return value.Bool(slices.ContainsFunc(skipped, func(test func() bool) bool { return test() != and }))
 	}, &err)
 	m.aside = false
+	m.asideDepth = 0
 	m.path = m.path[:probes]
 	return settled == value.True
 }

@@ -126,8 +126,10 @@ type Machine struct {
 	action   *ir.Def
 	choices  []Choice
 	path     Path
-	aside    bool  // an operand is being evaluated that the design itself would skip
-	ahead    *Path // in an OpLookAhead: the probes of the guards that have blocked
+	aside    bool // an operand is being evaluated that the design itself would skip
+	// asideDepth, if set, is the number of calls in progress at which that operand is taken to have no value.
+	asideDepth int
+	ahead      *Path // in an OpLookAhead: the probes of the guards that have blocked
 }
 
 // Machine makes a machine.

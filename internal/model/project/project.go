@@ -40,23 +40,21 @@ func (p *Project) Production(lib []string) lower.Options {
 	for name, r := range p.Resources {
 		o.Bindings[name] = lower.Binding{Resource: r.Kind != "" && r.Kind != Private, Ticks: r.Kind == Ticker, Read: r.Read, Type: r.Type}
 	}
-	p.chooseInitial(o.Bindings)
+	for name, text := range p.Initial {
+		binding := o.Bindings[name]
+		binding.Initial = text
+		o.Bindings[name] = binding
+	}
 	return o
 }
 
 // Deployed says how to lower the model of a configuration so that it has only the starts and the branches that compiled nodes have.
 func (p *Project) Deployed(config string, lib []string) lower.Options {
 	o := lower.Options{Module: p.Module, Config: config, Lib: lib, Never: p.Never, Bindings: map[string]lower.Binding{}}
-	p.chooseInitial(o.Bindings)
-	return o
-}
-
-func (p *Project) chooseInitial(bindings map[string]lower.Binding) {
 	for name, text := range p.Initial {
-		binding := bindings[name]
-		binding.Initial = text
-		bindings[name] = binding
+		o.Bindings[name] = lower.Binding{Initial: text, Unbounded: true}
 	}
+	return o
 }
 
 // Open finds the design at path, which is a folder or a .tla file.
