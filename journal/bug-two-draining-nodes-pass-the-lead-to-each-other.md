@@ -9,3 +9,5 @@ Found by an independent tester (a model) of the clients.
 - **Left.** If every fit node drains, as in `upgrade --stop` on several machines, the lead still goes round until they stop.
 - **Test.** The scene `drain-two` of `TestScenes`, which had 18 elections in a second without the fix.
 - **Cost.** One handover for each draining node on the way.
+- **A regression.** A new tester (a model) counted 5 moves of the lead in a `restart` of five hosts, where there had been 2: each heir was the next host to restart.
+  `restart` now goes down the hosts, and three runs had 2, 1 and 2 (`TestAHostRestartsAfterItsHeir`). A rolling `upgrade` keeps its order, and was not counted.

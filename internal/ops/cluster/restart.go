@@ -42,6 +42,7 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 	if err := f.checkRestart(ctx, hosts); err != nil {
 		return 0, err
 	}
+	slices.Reverse(hosts) // the store's leader names the node after it, which has then had its turn
 	rounds := f.rounds(f.Status(ctx).failedFirst(hosts))
 	for i, round := range rounds {
 		progress("round %d of %d: %d of %d hosts", i+1, len(rounds), len(round), len(hosts))

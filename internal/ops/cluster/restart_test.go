@@ -48,3 +48,16 @@ func TestTwoRestartsAtOnceTakeTurns(t *testing.T) {
 		}
 	}
 }
+
+// The store's leader names the node after it. If that one restarted next, the lead would move at every host.
+func TestAHostRestartsAfterItsHeir(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	must(f.file(0).Restart(t.Context(), nil, time.Minute, t.Logf))
+	f.stop(0, 1, 2)
+	for host := range 2 {
+		if own, heirs := outages(f.folders[host], host), outages(f.folders[host+1], host+1); own[0][0].Before(heirs[0][1]) {
+			t.Errorf("host %d restarted at %v, and its heir at %v", host, own[0], heirs[0])
+		}
+	}
+}
