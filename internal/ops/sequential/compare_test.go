@@ -8,22 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"instep/internal/model/project"
 	"instep/internal/ops/sequential"
-	"instep/internal/ops/subject"
 	"instep/internal/ops/workload"
 )
 
 // No choice of the unknown increments explains the read, and each choice gives another reply with the large value in it.
 func TestASearchThatIsStuckOnALargeReplyEnds(t *testing.T) {
-	p, err := project.Open("../../../designs/kv")
-	if err != nil {
-		t.Fatal(err)
-	}
-	store, err := subject.Open(t.Context(), p, nil, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	store := openStore(t)
 	var attempts []workload.Attempt
 	add := func(outcome workload.Outcome, reply string, request ...string) {
 		at := time.Duration(2 * len(attempts))

@@ -11,6 +11,18 @@ import (
 	"instep/internal/ops/workload"
 )
 
+func openStore(t *testing.T) *subject.Subject {
+	p, err := project.Open("../../../designs/kv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	store, err := subject.Open(t.Context(), p, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
 // unansweredDeletes has a DEL without a reply on each key, and after each a hundred answered writes of other keys.
 func unansweredDeletes(keys []string) (attempts []workload.Attempt) {
 	add := func(outcome workload.Outcome, reply string, request ...string) {
@@ -29,14 +41,7 @@ func unansweredDeletes(keys []string) (attempts []workload.Attempt) {
 
 // A client may resend one request to a slot that is cut off. The same silence in many slots is the design's.
 func TestASlotGivesOneTry(t *testing.T) {
-	p, err := project.Open("../../../designs/kv")
-	if err != nil {
-		t.Fatal(err)
-	}
-	store, err := subject.Open(t.Context(), p, nil, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	store := openStore(t)
 	for _, test := range []struct {
 		slots     int
 		isIgnored bool
