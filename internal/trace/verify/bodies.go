@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
@@ -36,10 +35,7 @@ func (b Bodies) Body(v value.Value) (body string, fits bool) {
 // only the nodes' own state, and constants that have production values.
 func (d *Design) Evaluable(s *schema.Schema, formula string) bool {
 	m, err := bind(d, s)
-	if err != nil || m.addInvariants([]string{formula}) != nil || m.invariants[0].pc.isWhole {
-		return false
-	}
-	return !ir.Reaches(m.invariants[0].expr, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Body == nil })
+	return err == nil && m.addInvariants([]string{formula}) == nil && !m.invariants[0].unrecorded.isWhole
 }
 
 // RequireInvariants gives the error with which Run would refuse one of the settings' invariants, if any.

@@ -254,6 +254,9 @@ func (x *expansion) value(t term) *ir.Expr {
 			return f.Var.Process.IDs
 		}
 	}
+	if e := x.parted(t); e != nil {
+		return e
+	}
 	switch t.Op {
 	case ir.OpVar:
 		return x.whole(t)
@@ -362,12 +365,46 @@ func (x *expansion) apply(t term) *ir.Expr {
 	return t.make(ir.OpApply, x.value(f), key)
 }
 
-// ownPart gives nil unless a key is the id of a process whose node holds that part of a variable.
+// parted gives nil unless a term is v[k1]...[kn], for a global of which plain processes write their own parts.
+// The keys, as far as they are constant, say which node is read.
+func (x *expansion) parted(t term) *ir.Expr {
+	var lookups []term
+	for ; t.Op == ir.OpApply; t = t.arg(0).opened() {
+		lookups = slices.Insert(lookups, 0, t)
+	}
+	if t.Op != ir.OpVar {
+		return nil
+	}
+	v := x.program.Design.Vars[t.Var.Index]
+	if v.Parts == nil {
+		return nil
+	}
+	var keys []*ir.Expr
+	var path []value.Value
+	for i, lookup := range lookups {
+		keys = append(keys, x.weighed(lookup.arg(1)))
+		if key := x.constant(keys[i]); !key.IsNone() && len(path) == i {
+			path = append(path, value.Keep(key))
+		}
+	}
+	e := x.read(t, nil, x.holdersOfPart(v, path)...)
+	for i, lookup := range lookups {
+		e = lookup.make(ir.OpApply, e, keys[i])
+	}
+	return e
+}
+
+// ownPart gives nil unless a key is the id of a process whose node holds that part of a variable, or never uses it.
 func (x *expansion) ownPart(f term, key *ir.Expr) *ir.Expr {
 	v := x.program.Design.Vars[f.Var.Index]
 	id := x.constant(key)
 	if id.IsNone() {
 		return nil
+	}
+	if unused, ok := x.unused[v]; ok {
+		if initial, ok := unused.Get(id); ok {
+			return eval.Literal(initial)
+		}
 	}
 	for _, i := range x.holdersOf(v) {
 		n := &x.members[i]
@@ -376,7 +413,7 @@ func (x *expansion) ownPart(f term, key *ir.Expr) *ir.Expr {
 			case !value.Equal(n.ids[k], id):
 			case v.PerSelf && p.Beside == nil && cmp.Or(v.Process, p) == p:
 				return x.read(f, p, i)
-			case v.Parts == nil && n.role.HoldsPart(v):
+			case n.role.HoldsPart(v):
 				return f.make(ir.OpApply, x.read(f, nil, i), key)
 			}
 		}
@@ -392,7 +429,7 @@ func (x *expansion) whole(t term) *ir.Expr {
 		return !slices.Contains(x.members[i].role.Globals, layout.Global{Var: v, Sharing: layout.ReadOnly})
 	})
 	switch {
-	case isChanged && len(holders) > 1, v.Process == nil && (v.PerSelf || v == x.program.Design.PC):
+	case isChanged && len(holders) > 1, isOfEveryProcess(v), v == x.program.Design.PC:
 		return x.refuse(t)
 	case v.PerSelf:
 		return t.make(ir.OpPair, nth(v.Process.IDs, 0), x.read(t, v.Process, holders...))

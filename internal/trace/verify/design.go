@@ -78,6 +78,7 @@ type model struct {
 	invariants     []invariant             // those of them that are formulas about it
 	invariantVars  []*ir.Var               // that any of them needs
 	parts          map[*ir.Var]value.Value // the Parts of those that have them
+	unused         map[*ir.Var]value.Value // of a procedure's variable, the parts of the nodes that do not hold it
 	judges         judges
 	executed       map[*ir.Var]bool       // links whose mapping macros are the design's own
 	executions     map[*ir.View]execution // of those on other resources

@@ -13,6 +13,7 @@ import (
 	"instep/internal/model/eval"
 	"instep/internal/model/fault"
 	"instep/internal/model/layout"
+	"instep/internal/model/project"
 )
 
 // invariant is a formula that layer 3 evaluates.
@@ -20,7 +21,8 @@ type invariant struct {
 	text string
 	expr *ir.Expr
 	vars []*ir.Var
-	pc   pcUse
+	// unrecorded is how it reads what is only in the model.
+	unrecorded unrecordedUse
 	// mixed is expr while several versions run, when InMixedModel is TRUE.
 	mixed *ir.Expr
 
@@ -176,7 +178,11 @@ func (m *model) addInvariants(texts []string) error {
 			return diag.Errorf(e.Pos, "the invariant %s uses Flushed, which a cut does not hold", text).
 				Notef(diag.Pos{}, "let a step read it into a variable, and use that")
 		}
-		inv := invariant{text: text, expr: e, pc: m.pcUseOf(e), mixed: ir.Redefined(e, whileMixed), hasLapsed: new(atomic.Bool)}
+		if constant := unvalued(e); constant != nil {
+			return diag.Errorf(constant.Pos, "the invariant %s uses the constant %s, which has no production value", text, constant.Name).
+				Notef(diag.Pos{}, "give it one under [constants] in %s, or move the invariant to a .cfg file", project.FileName)
+		}
+		inv := invariant{text: text, expr: e, unrecorded: m.unrecordedUseOf(e), mixed: ir.Redefined(e, whileMixed), hasLapsed: new(atomic.Bool)}
 		for _, v := range ir.Mentions(e) {
 			// Cutting steps copies the design, and keeps each variable's index.
 			v = m.program.Design.Vars[v.Index]
@@ -187,6 +193,7 @@ func (m *model) addInvariants(texts []string) error {
 			inv.vars = append(inv.vars, v)
 			if !slices.Contains(m.invariantVars, v) {
 				m.invariantVars = append(m.invariantVars, v)
+				m.addUnused(v)
 				if err := m.addParts(v); err != nil {
 					return err
 				}
@@ -196,6 +203,16 @@ func (m *model) addInvariants(texts []string) error {
 		m.invariants = append(m.invariants, inv)
 	}
 	return nil
+}
+
+// unvalued gives a constant without a value that e uses, or nil.
+func unvalued(e *ir.Expr) (constant *ir.Def) {
+	ir.Reach(func(e *ir.Expr) {
+		if constant == nil && e.Op == ir.OpCall && e.Def.Body == nil {
+			constant = e.Def
+		}
+	}, e)
+	return constant
 }
 
 // recorded reports whether the nodes' states together give v's value.
@@ -220,7 +237,10 @@ func (n *node) slotsOf(v *ir.Var) []int {
 
 // assemble is v's value in the states of a group's nodes, which are of its version.
 func assemble(a *value.Arena, nodes []*node, v *ir.Var) value.Value {
-	whole := value.None
+	whole, ok := nodes[0].model.unused[v]
+	if !ok {
+		whole = value.None
+	}
 	for _, n := range nodes {
 		for _, at := range n.slotsOf(v) {
 			s := n.state.Slots[at]

@@ -25,6 +25,18 @@ func (m *model) addParts(v *ir.Var) error {
 	return nil
 }
 
+// holdersOfPart lists the members whose copies of v have the true value at a path of keys: those beside which
+// no node writes at, above or below that path.
+func (m *model) holdersOfPart(v *ir.Var, path []value.Value) []int {
+	return slices.DeleteFunc(m.holdersOf(v), func(i int) bool {
+		return slices.ContainsFunc(m.parts[v].Items(), func(part value.Value) bool {
+			writer, written := part.Items()[0], part.Items()[1].Items()
+			common := min(len(path), len(written))
+			return !m.members[i].hosts(writer) && slices.EqualFunc(path[:common], written[:common], value.Equal)
+		})
+	})
+}
+
 // withPartsOf is whole, with the parts that the processes with these ids write taken from their node's copy.
 func withPartsOf(a *value.Arena, whole, copied, parts value.Value, ids []value.Value) value.Value {
 	for _, part := range parts.Items() {
