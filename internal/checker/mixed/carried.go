@@ -1,6 +1,7 @@
 package mixed
 
 import (
+	"maps"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -103,6 +104,18 @@ func (m *merger) changedInMoving() map[string]use {
 		}
 	}
 	return changed
+}
+
+// moving names the variables of which one step loses an assignment, and another gains one.
+func (m *merger) moving() map[string]bool {
+	hasMore := func(own, others map[string][]assignment) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(own)), func(step string) bool { return len(own[step]) > len(others[step]) })
+	}
+	names, olds := map[string]bool{}, m.assignments(0)
+	for name, steps := range m.assignments(1) {
+		names[name] = hasMore(steps, olds[name]) && hasMore(olds[name], steps)
+	}
+	return names
 }
 
 // isLike reports whether a has an old assignment's value, and no other conditions. Some of those may have stayed in an earlier step.

@@ -99,10 +99,11 @@ type verdicts struct {
 	// settled has the leaves that have been seen to differ. Those become claims only when a search meets them.
 	settled map[claim]bool
 
-	ids     map[edit]string // by which waivers name the edits
-	numbers map[edit]int
-	leads   map[route]bool // to any station
-	sources map[writer]provenance
+	ids      map[edit]string // by which waivers name the edits
+	numbers  map[edit]int
+	leads    map[route]bool // to any station
+	sources  map[writer]provenance
+	isMoving map[string]bool // by a variable's name
 }
 
 func (v *verdicts) lacks(e edit) []target {

@@ -13,9 +13,9 @@ import (
 // leave a variable otherwise, each leaf that the step writes there is accounted for, with the edit and without it:
 //
 //   - Either both steps take it from the same source, so that it is the same in every state,
-//   - or some search sees the steps differ in that very leaf.
+//   - or some search sees the steps differ in that very place, while the other has the leaf in no other either.
 //
-// Until then it is owed, as a target of the edit. A leaf is a scalar or an empty collection.
+// Until then it is owed, as a target of the edit. places.go says what the leaves are.
 
 // watchedWriter is a statement that adds what it writes to the trail.
 type watchedWriter struct {
@@ -41,9 +41,10 @@ func (w *witness) noteWriting(s ir.Stmt, at route) []ir.Stmt {
 // write is one run of a watched writer.
 type write struct {
 	*watchedWriter
-	at    []value.Value // the keys that lead to its place
-	whole value.Value
-	round int // how often the step has run it before
+	at     []value.Value // the keys that lead to its place
+	whole  value.Value
+	round  int // how often the step has run it before
+	offset int // how many items the step has added to that place before
 }
 
 // writesOf lists those of a successor.
@@ -58,6 +59,7 @@ func (w *witness) writesOf(s successor) (writes []write) {
 	for i, one := range writes {
 		writes[i].round = rounds[one.watchedWriter]
 		rounds[one.watchedWriter]++
+		writes[i].offset = len(addedBy(writes[:i], one))
 	}
 	return writes
 }
@@ -67,65 +69,9 @@ func (one write) isBeside(other write) bool {
 	return one.variable == other.variable && slices.EqualFunc(one.at, other.at, alike)
 }
 
-func (one write) originOf(path []value.Value) origin {
-	var digest uint64
-	for _, key := range path {
-		if digest = hashOf("", digest); !key.IsNone() {
-			digest += key.Digest()
-		}
-	}
-	if _, isKnown := one.origins[digest]; !isKnown {
-		one.origins[digest] = one.provenance.at(path)
-	}
-	return one.origins[digest]
-}
-
-// leaf is a value with the keys that lead to it. None stands for a member of a set.
-type leaf struct {
-	path []value.Value
-	name string // of its place. One of several members goes by its value, since it has no position.
-	held value.Value
-}
-
-// leavesOf lists the leaves of v, which is within another.
-func leavesOf(v value.Value, outer leaf, isAmongOthers bool) (leaves []leaf) {
-	isSet := v.Kind() == value.KindSet
-	if !isSet && !v.IsFunc() || v.Len() == 0 {
-		if outer.held = v; isAmongOthers {
-			outer.name += " = " + v.String()
-		}
-		return []leaf{outer}
-	}
-	for i, item := range v.Items() {
-		key, name := value.None, "[a member]"
-		if !isSet {
-			key, name = v.Key(i), "["+v.Key(i).String()+"]"
-		}
-		inner := leaf{path: append(slices.Clip(outer.path), key), name: outer.name + name}
-		leaves = append(leaves, leavesOf(item, inner, isAmongOthers || isSet && v.Len() > 1)...)
-	}
-	return leaves
-}
-
-// occurrences says how often v has a leaf at a path. The members of a function are its keys.
-func occurrences(v value.Value, path []value.Value, held value.Value) (n int) {
-	switch {
-	case len(path) == 0:
-		return count(alike(v, held))
-	case !v.IsFunc() && (v.Kind() != value.KindSet || !path[0].IsNone()):
-		return 0
-	}
-	for i, item := range v.Items() {
-		switch {
-		case !v.IsFunc():
-			n += occurrences(item, path[1:], held)
-		case path[0].IsNone():
-			n += occurrences(v.Key(i), path[1:], held)
-		case alike(v.Key(i), path[0]):
-			n += occurrences(item, path[1:], held)
-		}
-	}
-	return n
+// isSameRun reports whether two steps make a write by the same statement, in the same round and to the same place.
+func (one write) isSameRun(twin write) bool {
+	return twin.watchedWriter == one.watchedWriter && twin.round == one.round && twin.isBeside(one)
 }
 
 // result is a successor with its writes.
@@ -147,28 +93,6 @@ func (w *witness) resultsOf(moved, other *successors) (results []result) {
 	return results
 }
 
-// occurrences says how often r leaves a leaf of some write in that write's place.
-func (r result) occurrences(of write, l leaf, self value.Value) (n int) {
-	if of.manner == replacing || of.manner == touching {
-		return occurrences(ownPart(r.state, of.variable, self), slices.Concat(of.at, l.path), l.held)
-	}
-	if of.manner == extending {
-		l.path = l.path[1:]
-	}
-	for _, one := range r.writes {
-		switch {
-		case !one.isBeside(of):
-		case one.manner == appending:
-			n += occurrences(one.whole, l.path, l.held)
-		case one.manner == extending:
-			for _, item := range one.whole.Items() {
-				n += occurrences(item, l.path, l.held)
-			}
-		}
-	}
-	return n
-}
-
 // writtenBy is a digest of all that one statement has written, and where.
 func (r result) writtenBy(statement *watchedWriter) (digest uint64) {
 	for _, one := range r.writes {
@@ -183,69 +107,175 @@ func (r result) writtenBy(statement *watchedWriter) (digest uint64) {
 	return digest
 }
 
-// weighLeaves accounts for each leaf that one move writes, against another that differs from it by an edit.
-func (w *witness) weighLeaves(number int, self value.Value, moved, other *successors) {
-	deployed := w.verdicts.numbers[w.edits[number]]
-	if w.writers == nil || w.isAdrift || w.edits[number].isForStrings() || moved.hasFailed || other.hasFailed || moved.shown == other.shown {
+// basis is what a step is compared with. A leaf that is seen on one basis is still owed on the others.
+type basis uint64
+
+const (
+	withoutEdit basis = iota // the step with one edit undone, which may be neither version's
+	oldStep                  // the old version's whole step
+	oldHistory               // that, from the variables that the old version would have by now
+)
+
+// comparison is one of two moves of a node that differ by an edit, or by more.
+type comparison struct {
+	number int // of the edit
+	self   value.Value
+	basis  basis
+	// isByData says that the moves may differ only since a stored collection does. An equal size or an equal value
+	// in another variable is then no sign that one thing is computed in two ways.
+	isByData bool
+}
+
+// hasLeaves reports whether this trial of an edit weighs any.
+func (w *witness) hasLeaves(number int) bool {
+	return w.writers != nil && !w.isAdrift && !w.edits[number].isForStrings()
+}
+
+// weighLeaves accounts for each leaf that either of two moves writes.
+func (w *witness) weighLeaves(c comparison, a, b *successors) {
+	if !w.hasLeaves(c.number) || a.hasFailed || b.hasFailed {
 		return
 	}
-	others := w.resultsOf(other, moved)
-	for _, r := range w.resultsOf(moved, other) {
-		for _, one := range r.writes {
-			differs := func(o result) bool {
-				at := one.variable.Index
-				return !alike(o.state[at], r.state[at]) && o.writtenBy(one.watchedWriter) != r.writtenBy(one.watchedWriter)
+	w.weighTies(c, a, b)
+	if w.weighTies(c, b, a); a.shown == b.shown {
+		return
+	}
+	ofA, ofB := w.resultsOf(a, b), w.resultsOf(b, a)
+	w.weighResults(c, ofA, ofB)
+	w.weighResults(c, ofB, ofA)
+}
+
+// weighTies accounts for the successors that both moves have, but by other writes. Nothing is seen there, and leaves may be owed.
+func (w *witness) weighTies(c comparison, moved, other *successors) {
+	for _, s := range moved.all {
+		if s.from == nil || other.find(s.shown) == nil || slices.ContainsFunc(other.all, func(t successor) bool {
+			return t.shown == s.shown && alike(t.state[w.trail.Index], s.state[w.trail.Index])
+		}) {
+			continue
+		}
+		var ties []result
+		for _, t := range other.all {
+			if t.shown == s.shown {
+				ties = append(ties, result{t, w.writesOf(t)})
 			}
-			if one.bears.Bit(deployed) == 0 || !slices.ContainsFunc(others, differs) {
+		}
+		w.weighResults(c, []result{{s, w.writesOf(s)}}, ties)
+	}
+}
+
+func (w *witness) weighResults(c comparison, results, others []result) {
+	deployed := w.verdicts.numbers[w.edits[c.number]]
+	for _, r := range results {
+		for _, one := range r.writes {
+			differs := func(o result) bool { return o.writtenBy(one.watchedWriter) != r.writtenBy(one.watchedWriter) }
+			isShared := c.basis != withoutEdit && slices.ContainsFunc(others, func(o result) bool { return !differs(o) })
+			hasMoved := c.basis == oldHistory && w.verdicts.isMoving[w.nameOf(one.variable)] // so it is shown to stay the same
+			if one.bears.Bit(deployed) == 0 || isShared || hasMoved || !slices.ContainsFunc(others, differs) {
 				continue
 			}
-			for _, l := range leavesOf(one.whole, leaf{}, false) {
-				if l.path != nil || one.manner == replacing || one.manner == appending {
-					w.weighLeaf(number, self, r, others, one, l)
-				}
+			for _, l := range w.leavesOf(one) {
+				w.weighLeaf(c, r, others, l)
 			}
 		}
 	}
 }
 
-func (w *witness) weighLeaf(number int, self value.Value, r result, others []result, one write, l leaf) {
-	from, e := one.originOf(l.path), w.edits[number]
-	if one.round > 0 {
-		l.name += fmt.Sprint(" in round ", one.round+1)
-	}
-	c := claim{e, target{w.nameOf(one.variable), l.name, station{one.route, one.pos, differsThere}}}
-	isSameRun := func(twin write) bool {
-		return twin.watchedWriter == one.watchedWriter && twin.round == one.round && twin.isBeside(one)
-	}
-	if slices.ContainsFunc(others, func(o result) bool { return slices.ContainsFunc(o.writes, isSameRun) }) {
-		c.target.station.key++ // what the edit does to the value says nothing of a step that does not write it
-	}
-	deployed := w.verdicts.numbers[e]
-	if union(one.decides, from.picks).Bit(deployed) == 0 || w.own.isSettled(c) {
+func (w *witness) weighLeaf(c comparison, r result, others []result, l leaf) {
+	e := w.edits[c.number]
+	from, deployed := l.origin(), w.verdicts.numbers[e]
+	if from.isFixed || c.isByData && l.kind != aValue || union(l.decides, from.picks).Bit(deployed) == 0 {
 		return
 	}
-	hasSameSource := func(twin write) bool {
-		if !twin.isBeside(one) || twin.manner != one.manner {
-			return false
-		}
-		its := twin.originOf(l.path)
-		return its.digest == from.digest && union(its.picks, from.picks).Bit(deployed) == 0
+	owed := w.claimOf(c, l, others)
+	if w.own.isSettled(owed) {
+		return
 	}
-	own, isEqual := r.occurrences(one, l, self), false
+	isOwed := false
 	for _, o := range others {
-		if o.occurrences(one, l, self) != own {
-			continue
-		}
-		if isEqual = true; slices.ContainsFunc(o.writes, hasSameSource) {
+		isEqual, hasSource := o.has(l, c.self) == r.has(l, c.self), o.hasSourceOf(l, deployed)
+		if isEqual && hasSource {
 			return
 		}
+		isOwed = isOwed || isEqual || !hasSource && w.mayHaveElsewhere(c, o, r, l)
 	}
-	if isEqual {
+	w.account(c.number, owed, !isOwed)
+}
+
+// account notes that a claim of an edit has been met, and whether it has been seen there.
+func (w *witness) account(number int, c claim, isSeen bool) {
+	if !isSeen {
 		w.verdicts.owe(c)
 		w.own.owe(c)
 		return
 	}
-	if w.report(c); l.name != "" {
+	if w.report(c); c.target.field != "" {
 		w.lingers[number] = lingering
 	}
+}
+
+// weighKeys accounts for each key under which both moves store a value that an edit goes into. It must differ for each.
+func (w *witness) weighKeys(number int, now, without *successors) {
+	e := w.edits[number]
+	if !w.hasLeaves(number) || now.hasFailed || without.hasFailed {
+		return
+	}
+	keyed := func(moved *successors) (writes []write) {
+		for _, s := range moved.all {
+			writes = append(writes, slices.DeleteFunc(w.writesOf(s), func(one write) bool {
+				return one.isSent || len(one.at) == 0 || one.edits.flowing().Bit(w.verdicts.numbers[e]) == 0
+			})...)
+		}
+		return writes
+	}
+	others := keyed(without)
+	for _, one := range keyed(now) {
+		twins := slices.DeleteFunc(slices.Clone(others), func(twin write) bool { return !one.isSameRun(twin) })
+		if c := w.claimOf(comparison{number: number, self: value.True}, leaf{write: one}, nil); len(twins) > 0 && !w.own.isSettled(c) {
+			w.account(number, c, !slices.ContainsFunc(twins, func(twin write) bool { return alike(twin.whole, one.whole) }))
+		}
+	}
+}
+
+// claimOf names a leaf by all that tells its place from another: the node, the statement, its round and keys, and the path.
+func (w *witness) claimOf(c comparison, l leaf, others []result) claim {
+	// What the edit does to the value says nothing of a step that does not write it.
+	isInBoth := slices.ContainsFunc(others, func(o result) bool { return slices.ContainsFunc(o.writes, l.isSameRun) })
+	place, name := []uint64{uint64(c.basis), c.self.Digest(), uint64(count(isInBoth))}, l.name
+	for _, key := range l.at {
+		place = append(place, key.Digest())
+	}
+	if !l.isSent {
+		for _, key := range slices.Backward(l.at) {
+			name = "[" + key.String() + "]" + name
+		}
+	}
+	if l.round > 0 {
+		name += fmt.Sprint(" in round ", l.round+1)
+	}
+	return claim{w.edits[c.number], target{w.nameOf(l.variable), name, station{l.route.via(l.pos, place...), l.pos, differsThere}}}
+}
+
+// hasSourceOf reports whether r writes to the place of a leaf from that leaf's source, whatever an edit does.
+func (r result) hasSourceOf(l leaf, deployed int) bool {
+	from := l.origin()
+	return slices.ContainsFunc(r.writes, func(twin write) bool {
+		if !twin.isBeside(l.write) || l.kind != theKeys && (twin.manner != l.manner || twin.offset != l.offset) {
+			return false
+		}
+		its := l.in(twin).origin()
+		return its.digest == from.digest && union(its.picks, from.picks).Bit(deployed) == 0
+	})
+}
+
+// mayHaveElsewhere reports whether o, which lacks a leaf of r in its place, may only have put it in another.
+// The versions would then agree in the model by chance, for code that reads both places.
+func (w *witness) mayHaveElsewhere(c comparison, o, r result, l leaf) bool {
+	deployed := w.verdicts.numbers[w.edits[c.number]]
+	return l.kind == aValue && slices.ContainsFunc(o.writes, func(one write) bool {
+		isNear := one.variable == l.variable || !c.isByData && !one.isSent && !l.isSent
+		return isNear && slices.ContainsFunc(w.leavesOf(one), func(other leaf) bool {
+			return other.kind == aValue && alike(other.held, l.held) &&
+				(r.has(other, c.self) != o.has(other, c.self) || !r.hasSourceOf(other, deployed))
+		})
+	})
 }

@@ -57,6 +57,51 @@ func TestALeafThatVariesAlikeInBothVersionsIsNotPassed(t *testing.T) {
 	}
 }
 
+// Something differs in each place of the model's books, or in some step that neither version has. What is kept does not.
+func TestOneLeafIsNotSeenForAnother(t *testing.T) {
+	const (
+		pair   = "books = <<0, 0>>, \\* @durable"
+		list   = "books = <<>>, \\* @durable"
+		record = "books = [v |-> 0, n |-> 0], \\* @durable"
+		table  = "books = 0 :> 0, \\* @durable"
+		last   = "IF b = <<>> THEN 0 ELSE b[Len(b)]"
+		dear   = "books := [v |-> 0, n |-> books.n + more];"
+		cheap  = "books := [v |-> 1, n |-> books.n + n];"
+	)
+	arms := func(next, old string) string { return "if (Rate > 0) { " + next + "; } else { " + old + "; };" }
+	for name, test := range map[string]struct{ variables, kept, step string }{
+		"two waits":                 {record, "b.n", "either { await n % 2 = Rate; " + dear + " } or { await n % 2 # Rate; " + cheap + " };"},
+		"two ifs":                   {record, "b.n", "if (n % 2 = Rate) { " + dear + " }; if (n % 2 # Rate) { " + cheap + " };"},
+		"two flags":                 {"odd = Rate, even = 1 - Rate,\n" + record, "b.n", "if (n % 2 = odd) { " + dear + " }; if (n % 2 = even) { " + cheap + " };"},
+		"two new items":             {list, last, arms("books := books \\o <<1, n>>", "books := books \\o <<0, more>>")},
+		"two appends":               {list, last, arms("books := Append(books, 1); books := Append(books, n)", "books := Append(books, 0); books := Append(books, more)")},
+		"two keys":                  {pair, "b[2]", "with (k = IF n = 1 THEN 1 ELSE 2) { books[k] := more; if (Rate > 0) { books[k] := <<7, n>>[k]; }; };"},
+		"two keys of one statement": {pair, "b[2]", "with (k = IF n = 1 THEN 1 ELSE 2) { books[k] := IF Rate > 0 THEN <<7, n>>[k] ELSE more; };"},
+		"two variables": {
+			"spare = 0, \\* @durable\n books = 0, \\* @durable", "IF books[1] + spare[1] = books[2] + spare[2] THEN 0 ELSE b",
+			arms("books := n; spare := 9", "books := 9; spare := more"),
+		},
+		"two cuts":    {list, last, "books := <<0, more, 1, n>>; " + arms("books := SubSeq(books, 3, 4)", "books := SubSeq(books, 1, 2)")},
+		"two lengths": {list, last, arms("books := Append(Append(<<>>, 9), n)", "books := Append(<<>>, more)")},
+		"a swap":      {pair, "b[1] + b[2]", arms("books := <<n, 9>>", "books := <<9, more>>")},
+		"a key":       {table, "DOMAIN b", arms("books := (n + 10) :> 1", "books := (more + 10) :> 0")},
+		"a length":    {list, "Len(b)", arms("books := [i \\in 1..(n % 7) + 5 |-> 1]", "books := [i \\in 1..(more % 7) + 5 |-> 0]")},
+		"an index":    {"books = [k \\in 0..6 |-> 0], \\* @durable", "{k \\in 0..6 : b[k] > 0}", arms("books[n % 7] := 1", "books[more % 7] := 2")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, next := withRate(t, test.variables, test.kept, test.step, "Sequences,", "Sequences, TLC,")
+			if r := upgrade(t, old, next, false); r.Verdict != explore.Incomplete || !strings.Contains(r.Reason, "because of bank.tla:") {
+				t.Errorf("the check gives %s", r.Result)
+			}
+			old, next = withRate(t, test.variables, test.kept, test.step, "Sequences,", "Sequences, TLC,", "{0, 1, 2, 3}", "{0, 1, 2, 3, 1000}")
+			if r := upgrade(t, old, next, false); r.Verdict != explore.Invariant {
+				t.Errorf("with a larger deposit, the check gives %s", r.Result)
+			}
+		})
+	}
+}
+
 func TestEachLeafOfAStepThatAnEditLeadsToMustDiffer(t *testing.T) {
 	t.Parallel()
 	for steps, want := range map[string]explore.Verdict{

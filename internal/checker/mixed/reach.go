@@ -84,8 +84,10 @@ func (m *merger) claims(sent []*ir.Var) *verdicts {
 	}
 	t.sourcing, t.sources = new(*m.prover), map[writer]provenance{}
 	t.sourcing.side, t.sourcing.bound, t.sourcing.calls = 1, map[*ir.Bound]*form{}, map[callKey]*form{}
+	var isMoving map[string]bool
 	if slices.ContainsFunc(m.edits, func(e edit) bool { return !e.isForStrings() }) {
 		t.pass()
+		isMoving = m.moving()
 	}
 	claims, numbers := map[edit][]target{}, map[edit]int{}
 	for number, e := range m.edits {
@@ -104,7 +106,7 @@ func (m *merger) claims(sent []*ir.Var) *verdicts {
 			}
 		}
 	}
-	return &verdicts{unseen: claims, settled: map[claim]bool{}, numbers: numbers, leads: t.leads(claims), sources: t.sources}
+	return &verdicts{unseen: claims, settled: map[claim]bool{}, numbers: numbers, leads: t.leads(claims), sources: t.sources, isMoving: isMoving}
 }
 
 func (t *tracer) pass() {

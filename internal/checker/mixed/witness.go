@@ -31,6 +31,7 @@ type witness struct {
 	variables map[string]*ir.Var
 	shared    []*ir.Var // the stored variables and the links
 	// others has, for each edit and variable, a value that it would have without the edit, by the digest of one that it has.
+	// Under undoAll it has the old version's.
 	others map[int]map[*ir.Var]map[uint64]value.Value
 
 	read       []*ir.Var        // by the merged program
@@ -52,6 +53,7 @@ type witness struct {
 	trail     *ir.Var        // lists the watched statements that a step has run
 
 	writers []*watchedWriter
+	isField map[string]bool
 	forks   map[stop]fork
 	// isAdrift says that this trial has another label, which its variables need not fit. Only forks weigh leaves so.
 	isAdrift bool
@@ -110,6 +112,7 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 	w.trail = &ir.Var{Name: "statements run", Index: len(w.design.Vars)}
 	w.design.Vars = append(w.design.Vars, w.trail)
 	w.isResource[w.trail] = true
+	w.isField = fieldsOf(w.design)
 	w.watchStations()
 	machine := eval.New(w.design).Machine()
 	for _, p := range w.design.Processes {
@@ -166,6 +169,7 @@ func (w *witness) compareStarts(s start, models pair[*nodeCode]) {
 		case w.isStoredAtOnce(s):
 		default:
 			w.follow(s.number, now, values[1], values[0])
+			w.follow(undoAll, now, values[1], values[0])
 		}
 	}
 }
@@ -274,6 +278,13 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 		now = w.take(m, state, undoNone)
 		asked = maps.Clone(w.asked)
 	}
+	history := sync.OnceValue(func() *successors {
+		then := w.take(m, w.asOld(state, m.self), undoAll)
+		if !then.hasFailed {
+			w.followValues(undoAll, m, now, then)
+		}
+		return then
+	})
 	for _, number := range wanted {
 		for v, others := range w.others[number] {
 			other, ok := others[ownPart(state, v, m.self).Digest()]
@@ -287,7 +298,10 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 				continue // stored variables may differ together, and then one alone need not fit the others
 			}
 			w.isAdrift = v == w.design.PC
-			w.weigh(number, m, now, without, without)
+			isByData := w.isShown[v.Index] && initial(v) != nil && isEmpty(initial(v))
+			if w.weigh(comparison{number, m.self, withoutEdit, isByData}, m, now, without, without) && w.hasLeaves(number) {
+				w.weighLeaves(comparison{number, m.self, oldHistory, true}, now, history())
+			}
 			w.isAdrift = false
 		}
 		w.tryFork(number, m, state, view)
@@ -299,10 +313,28 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 			old = w.take(m, state, undoAll)
 		}
 		if old.shown == now.shown && w.covers(now, old) && w.covers(old, now) {
+			if w.hasEnoughNodes {
+				w.weighKeys(number, now, old)
+				w.weighLeaves(comparison{number, m.self, oldStep, false}, now, old)
+			}
 			continue
 		}
-		w.weigh(number, m, now, w.take(m, state, number), old)
+		w.followJumps(undoAll, m, now, old)
+		if w.weigh(comparison{number, m.self, withoutEdit, false}, m, now, w.take(m, state, number), old) && w.hasLeaves(number) {
+			w.weighLeaves(comparison{number, m.self, oldStep, false}, now, old)
+			w.weighLeaves(comparison{number, m.self, oldHistory, true}, now, history())
+		}
 	}
+}
+
+// asOld is a state with what the old version would have in a process's variables, as far as that has been followed.
+func (w *witness) asOld(state eval.State, self value.Value) eval.State {
+	for v, others := range w.others[undoAll] {
+		if other, ok := others[ownPart(state, v, self).Digest()]; ok && v != w.design.PC {
+			state = withOwnPart(state, v, self, other)
+		}
+	}
+	return state
 }
 
 // tryFork weighs the leaves that a move writes, against the step that it would take if the edit had not led it there.
@@ -316,20 +348,32 @@ func (w *witness) tryFork(number int, m move, state eval.State, view uint64) {
 		return
 	}
 	now, without := w.take(m, state, undoNone), w.take(m, withOwnPart(state, pc, m.self, f.other), undoNone)
-	w.weighLeaves(number, m.self, now, without)
-	w.weighLeaves(number, m.self, without, now)
+	w.weighLeaves(comparison{number, m.self, withoutEdit, false}, now, without)
+	whole, hasWhole := w.forks[stop{undoAll, ownPart(state, pc, m.self).Digest()}]
+	if hasWhole && w.hasLeaves(number) {
+		then := w.take(m, withOwnPart(w.asOld(state, m.self), pc, m.self, whole.other), undoAll)
+		w.weighLeaves(comparison{number, m.self, oldHistory, true}, now, then)
+		w.extendFork(undoAll, whole, m, now)
+	}
+	w.extendFork(number, f, m, now)
+}
+
+// extendFork notes that a move goes on along the way to which an edit has turned it.
+func (w *witness) extendFork(number int, f fork, m move, now *successors) {
 	for _, s := range now.all {
-		if next := ownPart(s.state, pc, m.self); !alike(next, f.from) && !alike(next, f.other) {
+		if next := ownPart(s.state, w.design.PC, m.self); !alike(next, f.from) && !alike(next, f.other) {
 			w.forks[stop{number, next.Digest()}] = f
 		}
 	}
 }
 
-// weigh compares a move with what it would be without an edit, and without all.
-func (w *witness) weigh(number int, m move, now, without, old *successors) {
-	if w.hasEnoughNodes || isLocal(now, without) {
-		w.weighLeaves(number, m.self, now, without)
-		w.weighLeaves(number, m.self, without, now)
+// weigh compares a move with what it would be without an edit, and without all. It reports whether this model can show that.
+func (w *witness) weigh(by comparison, m move, now, without, old *successors) bool {
+	number := by.number
+	counts := w.hasEnoughNodes || isLocal(now, without)
+	if counts {
+		w.weighLeaves(by, now, without)
+		w.weighKeys(number, now, without)
 		for _, t := range w.wanted(number) {
 			if t.station.demand == differsThere || t.station.demand.isOfGauge() || !w.differIn(t, now, without) {
 				continue
@@ -344,6 +388,7 @@ func (w *witness) weigh(number int, m move, now, without, old *successors) {
 	}
 	w.followJumps(number, m, now, without)
 	w.followValues(number, m, now, without)
+	return counts
 }
 
 // followValues notes the variables that a move leaves otherwise without an edit.

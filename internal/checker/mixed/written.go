@@ -27,6 +27,7 @@ type writing struct {
 	keys     []*ir.Expr
 	value    *ir.Expr
 	manner   manner
+	isSent   bool
 }
 
 // inPlace has the operators that keep one operand, by its number, but for what the other says.
@@ -38,23 +39,27 @@ var inPlace = map[ir.Op]struct {
 	ir.OpAppend: {0, appending}, ir.OpLogAppend: {0, appending}, ir.OpConcat: {0, extending}, ir.OpLogConcat: {0, extending},
 }
 
-// cutting are the operators that only take away from their first operand, as far as scalars say.
-var cutting = []ir.Op{ir.OpRemove, ir.OpTail, ir.OpSubSeq, ir.OpLogDrop, ir.OpLogTruncate}
+// isShortening reports whether e only takes an end off its first operand, and leaves each other item at its index.
+func isShortening(e *ir.Expr) bool {
+	return e.Op == ir.OpLogDrop || e.Op == ir.OpLogTruncate || e.Op == ir.OpSubSeq && e.Args[1].Op == ir.OpInt && e.Args[1].Int == 1
+}
 
 // writingOf is nil unless s stores or sends some value.
 func (m *merger) writingOf(s ir.Stmt) *writing {
 	switch s := s.(type) {
 	case *ir.Write:
 		if s.View.Standard && m.shown[m.nameOf(s.View.Var)] {
-			return &writing{s.View.Var, slices.DeleteFunc([]*ir.Expr{s.Index}, func(e *ir.Expr) bool { return e == nil }), s.Value, appending}
+			return &writing{s.View.Var, slices.DeleteFunc([]*ir.Expr{s.Index}, func(e *ir.Expr) bool { return e == nil }), s.Value, appending, true}
 		}
 	case *ir.Assign:
-		w := &writing{s.Var, s.Path, s.Value, replacing}
+		w := &writing{s.Var, s.Path, s.Value, replacing, false}
 		e, text := s.Value, textOf(w.target())
 		keeps := func(i int) bool { return textOf(e.Args[i]) == text }
 		switch edit, isInPlace := inPlace[e.Op]; {
-		case !m.shown[m.nameOf(s.Var)] || slices.Contains(cutting, e.Op) && keeps(0):
+		case !m.shown[m.nameOf(s.Var)] || isShortening(e) && keeps(0):
 			return nil
+		case e.Op == ir.OpRemove && keeps(0):
+			w.value, w.manner = operation(ir.OpSet, e.Args[1]), touching
 		case isInPlace && len(e.Args) == 2 && keeps(edit.kept):
 			w.value, w.manner = e.Args[1-edit.kept], edit.manner
 		case e.Op == ir.OpExcept && keeps(0):
@@ -92,6 +97,7 @@ type provenance struct {
 	edits   influence // on value
 	decides *big.Int  // the edits that decide whether or where it is written
 	bears   *big.Int  // those, and the ones that pick any leaf
+	place   uint64    // a digest of the forms of its keys
 }
 
 // noteSource records the source of what s writes, or gives the name that s binds its form.
@@ -113,6 +119,7 @@ func (t *tracer) noteSource(s ir.Stmt) {
 	}
 	if w := t.writingOf(s); w != nil {
 		from := provenance{value: p.form(w.value), edits: t.byKeys(w.value)}
+		from.place = hashOf("", digestsOf(p.forms(w.keys))...)
 		from.decides = t.conditions(true).edits()
 		for _, key := range w.keys {
 			from.decides = union(from.decides, t.of(key).cause())
@@ -155,12 +162,16 @@ func (t *tracer) byKeys(e *ir.Expr) (f influence) {
 
 // origin is where one leaf of a written value comes from.
 type origin struct {
-	digest uint64   // the same for two leaves that are equal in every state, unless an edit picks either
-	picks  *big.Int // the edits that decide which value it is, by their numbers in the deployed design
+	digest  uint64   // the same for two leaves that are equal in every state, unless an edit picks either
+	picks   *big.Int // the edits that decide which value it is, by their numbers in the deployed design
+	isFixed bool     // it is a key or a length that the text gives
 }
 
-// at is the origin of the leaf at a path.
-func (s provenance) at(path []value.Value) origin {
+// originAt is the origin of a leaf.
+func (s provenance) originAt(path []value.Value, kind leafKind) origin {
+	if kind == theKeys {
+		return origin{digest: s.place}
+	}
 	for _, key := range path {
 		if key.IsNone() {
 			s = provenance{value: applied(ir.OpSet, "member", s.value), edits: s.edits.item()}
@@ -168,7 +179,10 @@ func (s provenance) at(path []value.Value) origin {
 			s = provenance{value: itemOf(s.value, key), edits: s.edits.at(partOf(key))}
 		}
 	}
-	return origin{s.value.digest, union(s.edits[""][asChoice])}
+	if kind != aValue && s.value.op == ir.OpPair {
+		s.value = s.value.parts[0]
+	}
+	return origin{s.value.digest, union(s.edits[""][asChoice]), kind != aValue && s.edits.outline().isFixed()}
 }
 
 func itemOf(f *form, key value.Value) *form {
