@@ -114,6 +114,7 @@ const (
 	withoutEdit basis = iota // the step with one edit undone, which may be neither version's
 	oldStep                  // the old version's whole step
 	oldHistory               // that, from the variables that the old version would have by now
+	eachKey                  // as withoutEdit, but for the whole value under one key
 )
 
 // comparison is one of two moves of a node that differ by an edit, or by more.
@@ -213,24 +214,31 @@ func (w *witness) account(number int, c claim, isSeen bool) {
 	}
 }
 
-// weighKeys accounts for each key under which both moves store a value that an edit goes into. It must differ for each.
-func (w *witness) weighKeys(number int, now, without *successors) {
-	e := w.edits[number]
+// weighKeys accounts for each key under which both moves store or send a value that an edit goes into. It must differ for each.
+func (w *witness) weighKeys(by comparison, now, without *successors) {
+	number, e := by.number, w.edits[by.number]
 	if !w.hasLeaves(number) || now.hasFailed || without.hasFailed {
 		return
 	}
 	keyed := func(moved *successors) (writes []write) {
 		for _, s := range moved.all {
-			writes = append(writes, slices.DeleteFunc(w.writesOf(s), func(one write) bool {
-				return one.isSent || len(one.at) == 0 || one.edits.flowing().Bit(w.verdicts.numbers[e]) == 0
-			})...)
+			for _, one := range w.writesOf(s) {
+				if one.provenance.value.op == ir.OpPair && one.whole.IsFunc() && one.whole.Len() == 1 {
+					one.at = append(slices.Clip(one.at), one.whole.Key(0))
+				}
+				isKeyed := len(one.at) > 0 && (!one.isSent || !alike(one.at[0], by.self)) // a port has its node's key
+				if isKeyed && one.edits.flowing().Bit(w.verdicts.numbers[e]) == 1 {
+					writes = append(writes, one)
+				}
+			}
 		}
 		return writes
 	}
 	others := keyed(without)
+	by.basis, by.self = eachKey, value.True // any node may show it
 	for _, one := range keyed(now) {
 		twins := slices.DeleteFunc(slices.Clone(others), func(twin write) bool { return !one.isSameRun(twin) })
-		if c := w.claimOf(comparison{number: number, self: value.True}, leaf{write: one}, nil); len(twins) > 0 && !w.own.isSettled(c) {
+		if c := w.claimOf(by, leaf{write: one}, nil); len(twins) > 0 && !w.own.isSettled(c) {
 			w.account(number, c, !slices.ContainsFunc(twins, func(twin write) bool { return alike(twin.whole, one.whole) }))
 		}
 	}

@@ -1,12 +1,14 @@
 package mixed_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"instep/internal/checker/explore"
 	"instep/internal/checker/mixed"
+	"instep/internal/selftest/known"
 )
 
 // withRate is the bank with a step in which both versions differ by Rate. In it, n is a deposit,
@@ -57,6 +59,27 @@ func TestALeafThatVariesAlikeInBothVersionsIsNotPassed(t *testing.T) {
 	}
 }
 
+func arms(next, old string) string { return "if (Rate > 0) { " + next + "; } else { " + old + "; };" }
+
+// The versions are seen to differ in each place. What the replicas must agree on differs only with a deposit of 4 or more.
+func TestADifferenceThatIsSeenDoesNotHideALargerOne(t *testing.T) {
+	const list = "books = <<>>, \\* @durable"
+	for name, test := range map[string]struct{ variables, kept, step string }{
+		"a sum":         {"books = <<0, 0>>, \\* @durable", "b[1] + b[2]", arms("books := <<n + 1, 9>>", "books := <<10, more>>")},
+		"the last item": {list, "IF b = <<>> THEN 0 ELSE b[Len(b)]", "books := <<more, n>>; " + arms("skip", "books := SubSeq(books, 1, 1)")},
+		"a removal":     {"books = 0 :> 0, \\* @durable", "{b[k] : k \\in DOMAIN b}", "books := 4 :> n @@ 5 :> more; " + arms("books := Remove(books, 5)", "books := Remove(books, 4)")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var wrong error
+			if old, next := withRate(t, test.variables, test.kept, test.step, "Sequences,", "Sequences, TLC,"); upgrade(t, old, next, false).Verdict == explore.OK {
+				wrong = errors.New("the change passes")
+			}
+			known.Issue(t, "a-seen-difference-hides-a-larger-one", wrong)
+		})
+	}
+}
+
 // Something differs in each place of the model's books, or in some step that neither version has. What is kept does not.
 func TestOneLeafIsNotSeenForAnother(t *testing.T) {
 	const (
@@ -68,7 +91,6 @@ func TestOneLeafIsNotSeenForAnother(t *testing.T) {
 		dear   = "books := [v |-> 0, n |-> books.n + more];"
 		cheap  = "books := [v |-> 1, n |-> books.n + n];"
 	)
-	arms := func(next, old string) string { return "if (Rate > 0) { " + next + "; } else { " + old + "; };" }
 	for name, test := range map[string]struct{ variables, kept, step string }{
 		"two waits":                 {record, "b.n", "either { await n % 2 = Rate; " + dear + " } or { await n % 2 # Rate; " + cheap + " };"},
 		"two ifs":                   {record, "b.n", "if (n % 2 = Rate) { " + dear + " }; if (n % 2 # Rate) { " + cheap + " };"},
@@ -81,12 +103,18 @@ func TestOneLeafIsNotSeenForAnother(t *testing.T) {
 			"spare = 0, \\* @durable\n books = 0, \\* @durable", "IF books[1] + spare[1] = books[2] + spare[2] THEN 0 ELSE b",
 			arms("books := n; spare := 9", "books := 9; spare := more"),
 		},
-		"two cuts":    {list, last, "books := <<0, more, 1, n>>; " + arms("books := SubSeq(books, 3, 4)", "books := SubSeq(books, 1, 2)")},
-		"two lengths": {list, last, arms("books := Append(Append(<<>>, 9), n)", "books := Append(<<>>, more)")},
-		"a swap":      {pair, "b[1] + b[2]", arms("books := <<n, 9>>", "books := <<9, more>>")},
-		"a key":       {table, "DOMAIN b", arms("books := (n + 10) :> 1", "books := (more + 10) :> 0")},
-		"a length":    {list, "Len(b)", arms("books := [i \\in 1..(n % 7) + 5 |-> 1]", "books := [i \\in 1..(more % 7) + 5 |-> 0]")},
-		"an index":    {"books = [k \\in 0..6 |-> 0], \\* @durable", "{k \\in 0..6 : b[k] > 0}", arms("books[n % 7] := 1", "books[more % 7] := 2")},
+		"two keys of one pair": {table, "IF 2 \\in DOMAIN b THEN b[2] ELSE 0", "with (k = IF n = 1 THEN 1 ELSE 2) { books := (k :> IF Rate > 0 THEN <<7, n>>[k] ELSE more) @@ books; };"},
+		"two tails":            {list, last, "books := IF Rate > 0 THEN Tail(<<0, 1, n>>) ELSE Tail(<<0, more>>);"},
+		"two waits and a list": {list, last, "either { await n % 2 = Rate; books := books \\o <<0, more>>; } or { await n % 2 # Rate; books := books \\o <<1, n>>; };"},
+		"two members":          {"books = {}, \\* @durable", "{p[1] + p[2] : p \\in b}", arms("books := {<<n, 9>>}", "books := {<<9, more>>}")},
+		"two ifs and a name":   {"due = [v |-> 0, n |-> 0],\n" + record, "b.n", "if (n % 2 = Rate) { due := [v |-> 0, n |-> more]; }; if (n % 2 # Rate) { due := [v |-> 1, n |-> n]; }; books := due;"},
+		"two IFs":              {record, "b.n", "books := [v |-> Rate, n |-> (IF n % 2 = Rate THEN more ELSE 0) + (IF n % 2 # Rate THEN n ELSE 0)];"},
+		"two cuts":             {list, last, "books := <<0, more, 1, n>>; " + arms("books := SubSeq(books, 3, 4)", "books := SubSeq(books, 1, 2)")},
+		"two lengths":          {list, last, arms("books := Append(Append(<<>>, 9), n)", "books := Append(<<>>, more)")},
+		"a swap":               {pair, "b[1] + b[2]", arms("books := <<n, 9>>", "books := <<9, more>>")},
+		"a key":                {table, "DOMAIN b", arms("books := (n + 10) :> 1", "books := (more + 10) :> 0")},
+		"a length":             {list, "Len(b)", arms("books := [i \\in 1..(n % 7) + 5 |-> 1]", "books := [i \\in 1..(more % 7) + 5 |-> 0]")},
+		"an index":             {"books = [k \\in 0..6 |-> 0], \\* @durable", "{k \\in 0..6 : b[k] > 0}", arms("books[n % 7] := 1", "books[more % 7] := 2")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

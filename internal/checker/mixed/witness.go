@@ -314,8 +314,9 @@ func (w *witness) try(m move, state eval.State, wanted []int) {
 		}
 		if old.shown == now.shown && w.covers(now, old) && w.covers(old, now) {
 			if w.hasEnoughNodes {
-				w.weighKeys(number, now, old)
-				w.weighLeaves(comparison{number, m.self, oldStep, false}, now, old)
+				by := comparison{number, m.self, oldStep, false}
+				w.weighKeys(by, now, old)
+				w.weighLeaves(by, now, old)
 			}
 			continue
 		}
@@ -373,7 +374,7 @@ func (w *witness) weigh(by comparison, m move, now, without, old *successors) bo
 	counts := w.hasEnoughNodes || isLocal(now, without)
 	if counts {
 		w.weighLeaves(by, now, without)
-		w.weighKeys(number, now, without)
+		w.weighKeys(by, now, without)
 		for _, t := range w.wanted(number) {
 			if t.station.demand == differsThere || t.station.demand.isOfGauge() || !w.differIn(t, now, without) {
 				continue
