@@ -98,6 +98,8 @@ type verdicts struct {
 	unseen map[edit][]target
 	// settled has the leaves that have been seen to differ. Those become claims only when a search meets them.
 	settled map[claim]bool
+	// owed has the other leaves that have been met. They are many, so in unseen someLeaf stands for all those of an edit.
+	owed map[edit]map[target]bool
 
 	ids      map[edit]string // by which waivers name the edits
 	numbers  map[edit]int
@@ -105,6 +107,8 @@ type verdicts struct {
 	sources  map[writer]provenance
 	isMoving map[string]bool // by a variable's name
 }
+
+var someLeaf = target{station: station{demand: differsThere}}
 
 func (v *verdicts) lacks(e edit) []target {
 	v.mu.Lock()
@@ -115,7 +119,11 @@ func (v *verdicts) lacks(e edit) []target {
 func (v *verdicts) copied() *verdicts {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return &verdicts{unseen: maps.Clone(v.unseen), settled: maps.Clone(v.settled)}
+	owed := map[edit]map[target]bool{}
+	for e, leaves := range v.owed {
+		owed[e] = maps.Clone(leaves)
+	}
+	return &verdicts{unseen: maps.Clone(v.unseen), settled: maps.Clone(v.settled), owed: owed}
 }
 
 func (v *verdicts) isSettled(leaf claim) bool {
@@ -128,9 +136,14 @@ func (v *verdicts) isSettled(leaf claim) bool {
 func (v *verdicts) owe(leaf claim) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !v.settled[leaf] && !slices.Contains(v.unseen[leaf.edit], leaf.target) {
-		v.unseen[leaf.edit] = append(slices.Clip(v.unseen[leaf.edit]), leaf.target)
+	if v.settled[leaf] {
+		return
 	}
+	if len(v.owed[leaf.edit]) == 0 {
+		v.owed[leaf.edit] = map[target]bool{}
+		v.unseen[leaf.edit] = append(slices.Clip(v.unseen[leaf.edit]), someLeaf)
+	}
+	v.owed[leaf.edit][leaf.target] = true
 }
 
 func (v *verdicts) isDone() bool {
@@ -144,13 +157,18 @@ func (v *verdicts) note(seen ...claim) {
 	defer v.mu.Unlock()
 	byEdit := map[edit]map[target]bool{}
 	for _, c := range seen {
+		if c.target.station.demand == differsThere {
+			wasOwed := v.owed[c.edit][c.target]
+			v.settled[c] = true
+			if delete(v.owed[c.edit], c.target); !wasOwed || len(v.owed[c.edit]) > 0 {
+				continue
+			}
+			c.target = someLeaf
+		}
 		if byEdit[c.edit] == nil {
 			byEdit[c.edit] = map[target]bool{}
 		}
 		byEdit[c.edit][c.target] = true
-		if c.target.station.demand == differsThere {
-			v.settled[c] = true
-		}
 	}
 	for e, isSeen := range byEdit {
 		v.unseen[e] = slices.DeleteFunc(slices.Clone(v.unseen[e]), func(t target) bool { return isSeen[t] })
@@ -165,6 +183,8 @@ func (v *verdicts) places() (places []string) {
 	uses := map[string][]string{}
 	for e, targets := range v.unseen {
 		text := e.String()
+		targets = slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t == someLeaf })
+		targets = slices.AppendSeq(targets, maps.Keys(v.owed[e]))
 		if !slices.Contains(targets, target{}) {
 			text += ", as far as it reaches " + slices.MinFunc(targets, func(a, b target) int { return cmp.Compare(a.String(), b.String()) }).String()
 		}

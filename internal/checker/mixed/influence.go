@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/bits"
 	"slices"
+	"strconv"
 	"strings"
 
 	"instep/internal/front/ir"
@@ -207,7 +208,7 @@ func keyOf(e *ir.Expr) string {
 	case ir.OpString:
 		return strings.ReplaceAll(e.Str, ".", " ")
 	case ir.OpInt:
-		return fmt.Sprint(atPosition, e.Int)
+		return atPosition + strconv.FormatInt(e.Int, 10)
 	}
 	return anyKey
 }

@@ -106,7 +106,10 @@ func (m *merger) claims(sent []*ir.Var) *verdicts {
 			}
 		}
 	}
-	return &verdicts{unseen: claims, settled: map[claim]bool{}, numbers: numbers, leads: t.leads(claims), sources: t.sources, isMoving: isMoving}
+	return &verdicts{
+		unseen: claims, settled: map[claim]bool{}, owed: map[edit]map[target]bool{},
+		numbers: numbers, leads: t.leads(claims), sources: t.sources, isMoving: isMoving,
+	}
 }
 
 func (t *tracer) pass() {
