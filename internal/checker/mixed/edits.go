@@ -178,13 +178,18 @@ func (v *verdicts) note(seen ...claim) {
 	}
 }
 
+// targetsOf lists all in which an edit is unseen, with each leaf. No search may be running.
+func (v *verdicts) targetsOf(e edit) []target {
+	targets := slices.DeleteFunc(slices.Clone(v.unseen[e]), func(t target) bool { return t == someLeaf })
+	return slices.AppendSeq(targets, maps.Keys(v.owed[e]))
+}
+
 // places says where the unseen edits are. It gives one use of each.
 func (v *verdicts) places() (places []string) {
 	uses := map[string][]string{}
-	for e, targets := range v.unseen {
+	for e := range v.unseen {
 		text := e.String()
-		targets = slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t == someLeaf })
-		targets = slices.AppendSeq(targets, maps.Keys(v.owed[e]))
+		targets := v.targetsOf(e)
 		if !slices.Contains(targets, target{}) {
 			text += ", as far as it reaches " + slices.MinFunc(targets, func(a, b target) int { return cmp.Compare(a.String(), b.String()) }).String()
 		}

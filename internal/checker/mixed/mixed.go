@@ -188,8 +188,8 @@ func (s *survey) askConverse(ctx context.Context, opts Options, deployed pair[*n
 	sought := converse.changes.verdicts
 	var asked []claim
 	for e := range sought.unseen {
-		sought.unseen[e] = own.unseen[e.reversed()]
-		for _, t := range sought.unseen[e] {
+		sought.unseen[e], sought.owed[e] = own.unseen[e.reversed()], maps.Clone(own.owed[e.reversed()])
+		for _, t := range sought.targetsOf(e) {
 			asked = append(asked, claim{e, t})
 		}
 	}
@@ -198,12 +198,12 @@ func (s *survey) askConverse(ctx context.Context, opts Options, deployed pair[*n
 		return err
 	}
 	for _, c := range asked {
-		if !slices.Contains(sought.lacks(c.edit), c.target) {
+		if !sought.owed[c.edit][c.target] && !slices.Contains(sought.lacks(c.edit), c.target) {
 			own.note(claim{c.reversed(), c.target})
 		}
 	}
-	for e, targets := range sought.unseen {
-		for _, t := range targets {
+	for e, leaves := range sought.owed {
+		for t := range leaves {
 			own.owe(claim{e.reversed(), t}) // the leaves that only these searches have met
 		}
 	}

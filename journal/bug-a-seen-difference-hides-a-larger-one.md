@@ -1,0 +1,15 @@
+# `upgrade` passes an edit whose small effects break nothing
+
+**Open. Found by** an attack (by a model) on the fix for [exact places](bug-one-leaf-is-seen-for-another.md), and shown in a test, not on real nodes.
+
+**How it showed.** One version stores `<<n + 1, 9>>`, the other `<<10, Bonus(n)>>`, and the replicas must agree on the sum. `Bonus(n)` is `n` for the model's deposits, and more for larger ones. The gate passes.
+So it does if both versions store `<<Bonus(n), n>>`, each keeps another part of that, and the replicas must agree on what is last or left.
+
+**Cause.** Each place is seen to differ, and no property fails. The gate takes one such state for all. It does not know which function of those places a property or a later step depends on.
+
+**Why it is open.** Whether two formulas agree beyond the model's values cannot be told from those values. Refusing an item that the other version writes elsewhere closed the forms in which an item only moves.
+It cannot close those in which it is computed anew, or written by both and then cut. The rule that would is to refuse each edit that changes anything stored, and then no such design could be changed without a waiver.
+
+**Until then,** give the model's clients the values at which the old and the new formulas part.
+
+**Test.** `TestADifferenceThatIsSeenDoesNotHideALargerOne` in `checker/mixed` is expected to fail.
