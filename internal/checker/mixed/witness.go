@@ -39,8 +39,9 @@ type witness struct {
 	isResource map[*ir.Var]bool // or the labels; any other variable is followed by its values
 	tried      map[uint64]bool  // digests of the trials that have been made
 
-	rounds map[round]bool // those that have been seen to differ
-	inVain map[edit]int   // the trials of later steps since each edit was last seen
+	rounds  map[round]bool // those that have been seen to differ
+	inVain  map[edit]int   // the trials of later steps since each edit was last seen
+	isStale map[claim]bool // the leaves that no longer start that count again
 
 	undo   int          // the number of an edit, undoAll or undoNone
 	asked  map[int]bool // the edits that a step has come to
@@ -108,6 +109,7 @@ func (cs *changes) witnessOf(models pair[*nodeCode], isFinal, hasEnoughNodes boo
 	w.isResource = map[*ir.Var]bool{w.design.PC: true}
 	w.lingers, w.forks = map[int]int{}, map[stop]fork{}
 	w.inVain, w.rounds = map[edit]int{}, map[round]bool{}
+	w.isStale = map[claim]bool{}
 	w.readings, w.hasVaried = map[reading]readings{}, map[watch]bool{}
 	w.trail = &ir.Var{Name: "statements run", Index: len(w.design.Vars)}
 	w.design.Vars = append(w.design.Vars, w.trail)
@@ -213,7 +215,13 @@ func (w *witness) wanted(number int) []target {
 func (w *witness) report(seen ...claim) {
 	w.seen = append(w.seen, seen...)
 	for _, c := range seen {
-		delete(w.inVain, c.edit)
+		if c.target.station.demand == differsThere {
+			c.target.station.key = 0 // a leaf is news once, and not again for each node and basis
+		}
+		if !w.isStale[c] {
+			delete(w.inVain, c.edit)
+		}
+		w.isStale[c] = c.target.station.demand == differsThere
 	}
 	w.own.note(seen...)
 }
