@@ -23,5 +23,7 @@ It is accounted for three times: without the edit, against the old version's who
 - Asking for lengths where only stored data differs, and the code is the same.
 
 **Cost.** A harmless swap, or an edit that only one of the nodes or keys that run it can show, needs a waiver. Ids are as before.
+The store's test of `OnceBytes` took 207 s in place of 182 s, and 317 s of processor time in place of 264 s: one run each, on two cores of a shared machine.
+It took 397 s while each node's and each comparison's sighting of one leaf started the count of vain trials again.
 
 **What is left** is [an edit that is seen in each place](bug-a-seen-difference-hides-a-larger-one.md), and does more with larger values.
