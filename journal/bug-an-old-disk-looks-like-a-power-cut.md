@@ -33,6 +33,7 @@ A folder that has only been moved cannot be told from an old copy, so it costs a
 **What cannot be fixed** is a snapshot of the disk, which takes the births back too. Take run A, in which a machine loses power at time t and returns at u. In run B it goes on serving its own clients after t, unheard by any other node or keeper, and returns at u with its disk as it was at t.
 Every block of every disk is then the same in both, and both have a new boot id. A must pass, by the promise that a power cut leaves a lost tail, so B passes too. Both verdicts say that the node's replies from t to u are unknown.
 The same holds if all machines go back together, and for what was flushed in the last 5 s before a real power cut, if the data folder then goes back by no more than that.
+It also holds for an old data folder of 262fd4c or before, after a reboot, since those releases keep no receipt.
 No protocol closes this while a host may answer alone. Evidence would have to leave the machine before each reply, and a cluster on one machine, or one with all its folders put back, has nowhere else to keep it.
 A client is the only witness, which is why `instep load` checks answers from outside.
 Calling every such loss a gap was rejected: each power cut of a whole group would be a gap for good.
