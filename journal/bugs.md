@@ -6,13 +6,21 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](bug-failover-doubles-increments.md)
 - [A rolling restart doubled increments of redis-py's asyncio client](bug-restart-doubles-async-redis-py-writes.md)
-- [An edited condition that is seen in one item of a collection counts for the others](bug-a-condition-is-seen-in-one-item-for-all.md)
+- [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
+- [The original of a moved folder still starts](bug-a-moved-folders-original-still-starts.md)
+- [`trust` lost writes that named nodes held](bug-trust-loses-a-named-nodes-writes.md)
+- [Threads that share a redis-py client reorder its pipelines](bug-threads-reorder-a-redis-py-pipeline.md)
+- [`split` passes an unsafe case that another hides within the bounds](bug-split-passes-a-case-that-another-hides.md)
+- [`verify` passes a run whose invariant was false between two cuts](bug-an-invariant-between-two-cuts-passes.md)
+- [`upgrade` passes an edit whose small effects break nothing](bug-a-seen-difference-hides-a-larger-one.md)
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
-- [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
-- [The id of a process of the model blocks a plain design's upgrade](bug-a-model-only-id-blocks-a-plain-upgrade.md)
+- [A loop that ends without a counter is taken to send for ever](bug-a-bounded-loop-is-taken-to-send-for-ever.md)
 - [The checked upgrade from an earlier release's store was refused](bug-older-release-refused-as-unsafe.md)
 - [A host's fault soon after its checker's gave a gap](bug-a-fault-after-its-checkers-gives-a-gap.md)
+- [Copies beyond their budget can leave a gap](bug-copies-beyond-their-budget-leave-a-gap.md)
+- [A partition of over a minute left a gap for good](bug-a-long-partition-leaves-a-gap.md)
+- [A power cut before a host's first boot cost it its founding](bug-a-power-cut-spoils-the-founding.md)
 - [A backup does not finish while leaders keep changing](bug-a-backup-does-not-outlive-a-leader.md)
 - [A migration's rule on a large variable passes the memory budget](bug-a-rule-reads-a-large-variable-whole.md)
 - [Reads of large values that a new leader has not seen stall its other clients](bug-unseen-large-reads-stall-a-group.md)
@@ -21,60 +29,97 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 ## Fixed
 
+- [The store began a backup for a connection that had closed](bug-a-backup-begins-for-a-closed-connection.md)
 - [From a copy of the folder, the tools called every running host down](bug-a-backup-from-a-copied-folder-finds-no-hosts.md)
+- [A backup that was written over the cluster's folder passed for the latest](bug-a-backup-written-over-its-folder-passes.md)
 - [A bag of equal messages ignored its capacity](bug-a-bag-ignores-its-capacity.md)
 - [A block over 1 GiB was flushed, and recovery would not read it](bug-a-block-is-written-that-cannot-be-read.md)
+- [A migration gave no field to a record in a boxed value](bug-a-boxed-record-gains-no-field.md)
 - [Two right broadcasts were refused](bug-a-broadcast-over-another-domain-is-refused.md)
 - [A bag's operator with a cap was compiled as a plain addition](bug-a-capped-bag-is-compiled-without-its-cap.md)
 - [One wrong declaration stopped a group for good](bug-a-changed-command-stops-a-group-for-good.md)
 - [`build` accepted uses of a channel that the runtime dropped](bug-a-channel-drops-writes-that-it-cannot-carry.md)
 - [The gate passed a design whose check replaced a literal](bug-a-check-with-another-literal-passes-the-gate.md)
+- [A port stayed taken after its listener was closed](bug-a-child-keeps-a-closed-port.md)
 - [A clock that had been fast kept a disk full](bug-a-clock-that-was-fast-keeps-a-disk-full.md)
+- [A clock's initial value was left out](bug-a-clocks-initial-value-is-left-out.md)
 - [A comment in a deployed design stopped `verify` and a checked `upgrade`](bug-a-comment-locks-out-a-released-cluster.md)
+- [An edited condition that was seen in one item of a collection counted for the others](bug-a-condition-is-seen-in-one-item-for-all.md)
+- [An edited condition that was seen in one key counted for the others](bug-a-condition-is-seen-in-one-key-for-all.md)
+- [A connection broke without a restart, and two clients held one lock](bug-a-connection-breaks-without-a-restart.md)
+- [A constraint dropped the step that a split let through](bug-a-constraint-drops-the-step-that-a-split-lets-through.md)
 - [Converting data to a changed design passed the memory budget](bug-a-conversion-passes-the-memory-budget.md)
 - [A modelled crash restarted from the least initial value](bug-a-crash-restarts-from-the-least-choice.md)
 - [A partition during a rolling upgrade failed a right run](bug-a-cut-during-an-upgrade-fails-a-right-run.md)
 - [A silent name server stopped a host's loop, and made `status` call all nodes unreachable](bug-a-dead-name-server-stops-a-hosts-loop.md)
+- [`replace` said "fenced" of a dead replacement's own address](bug-a-dead-replacements-address-is-said-to-be-fenced.md)
 - [`check` crashed on a module with its own `DiskWrite`](bug-a-definition-named-diskwrite-crashes-check.md)
 - [A command that wrote a derived key tore backups](bug-a-derived-key-tears-a-backup.md)
 - [A `@durable` comment that belonged to no declaration was ignored](bug-a-detached-durable-mark-is-ignored.md)
+- [A host on a disk from before an upgrade never started](bug-a-disk-from-before-an-upgrade-never-starts.md)
+- [A host on a disk from two upgrades ago never started](bug-a-disk-from-two-upgrades-ago-never-starts.md)
+- [A disk that came back gave a false gap](bug-a-disk-that-comes-back-gives-a-false-gap.md)
 - [Messages for a process that was done blocked the others of its node](bug-a-done-thread-blocks-its-senders.md)
 - [After a fast clock, `verify` did not wait for the checkers](bug-a-fast-clock-makes-verify-pass-unchecked-events.md)
 - [One start with a fast clock stopped the checker, and everything passed](bug-a-fast-clock-turns-fail-into-pass.md)
 - [A first upgrade from an earlier release that a host refused could be neither finished nor undone](bug-a-first-upgrade-that-a-host-refuses-jams.md)
+- [The gate counted a founded start that no check took](bug-a-founded-start-that-no-check-takes.md)
 - [`down` and `up` failed a right design that keeps nothing on disk](bug-a-full-restart-fails-the-run.md)
 - [A global that one node only wrote was not treated as its state](bug-a-global-that-is-only-written-is-no-state.md)
+- [A guard's waiver outlasted an edit of its operator](bug-a-guards-waiver-outlasts-an-edit-of-its-operator.md)
+- [A handback ended the other keepers' streams](bug-a-handback-ends-the-keepers-streams.md)
 - [A node whose snapshot was given up kept its group from electing](bug-a-hollow-node-blocks-an-election.md)
+- [A checker that had not heard of a replacement failed a right run](bug-a-keeper-that-misses-a-replacement-fails-verify.md)
 - [A plain design's read of another node's part passed as no read](bug-a-key-changes-under-a-name.md)
 - [An embedded request changed its fields if a string in it contained "null"](bug-a-key-that-contains-null-changes-an-embedded-request.md)
+- [A record that was assigned to by a computed name gained no field](bug-a-keyed-record-gains-no-field.md)
+- [A kill of all nodes erased the failure of a revival](bug-a-kill-of-all-erases-a-revivals-failure.md)
+- [A kill while a host was being founded left its nodes blank](bug-a-kill-spoils-the-founding.md)
 - [A later restart erased the failure of a revival](bug-a-later-restart-erases-a-revivals-failure.md)
 - [By a link, the cluster's user could aim root's `backup` at another file](bug-a-link-into-the-folder-lets-its-user-aim-root.md)
+- [A link's own macro changed the message, but only in the model](bug-a-links-own-macro-changes-the-message.md)
+- [`upgrade` refused an edit of one counter if a step listed them all](bug-a-list-of-counters-is-refused.md)
 - [A lost log of which a keeper had only heard was forgotten](bug-a-log-that-was-only-heard-of-is-forgotten.md)
 - [Losing the next authority's key blocked rotation for good](bug-a-lost-new-key-ends-all-rotation.md)
+- [A lull doubled later writes to groups whose lead never moved](bug-a-lull-doubles-fast-writes-of-other-groups.md)
+- [A lull made a pipeline of redis-py's asyncio client lose writes](bug-a-lull-makes-asyncio-pipelines-lose-writes.md)
+- [`verify` passed a run whose macros it could not run](bug-a-macro-that-cannot-be-run-passes.md)
+- [The gate passed a macro that treated some messages unlike others](bug-a-macro-treats-some-messages-unlike-others.md)
 - [After a garbled flush, a host refused the log that its shadow had mended](bug-a-mended-log-is-refused.md)
 - [`check` passed a design that removed a message from a box before it could have arrived](bug-a-message-is-removed-from-another-box.md)
 - [`upgrade` refused a key that gains its migration's field](bug-a-migrated-key-is-refused.md)
 - [A misspelt `@durable` was ignored in silence](bug-a-misspelt-mark-is-ignored.md)
+- [The id of a process of the model blocked a plain design's upgrade](bug-a-model-only-id-blocks-a-plain-upgrade.md)
+- [The gate passed a design whose checks all started blank](bug-a-model-that-only-starts-blank-passes-the-gate.md)
 - [A module named `Aux` could not be built](bug-a-module-named-aux-cannot-be-built.md)
 - [A failed lookup made hosts report every slot as failed](bug-a-name-server-fault-reports-all-slots-failed.md)
 - [`check` and `verify` could not follow a `with` that names an infinite set](bug-a-named-infinite-set-is-never-verified.md)
+- [A range or a choice of sets that had a name was built, and stopped the node](bug-a-named-range-is-built.md)
 - [A nil slice stopped an embedded node](bug-a-nil-slice-stops-an-embedded-node.md)
 - [`build` accepted a node that answers a client of another node of its role](bug-a-node-answers-another-nodes-client.md)
 - [A node that sat out a run made the next one fail](bug-a-node-that-sits-out-a-run-fails-the-next.md)
+- [A node's part of a global was judged only at cuts](bug-a-nodes-part-of-a-global-is-judged-only-at-cuts.md)
 - [A reply of `NULL` on a typed port stopped the node](bug-a-null-reply-stops-the-node.md)
+- [A string field that held `NULL` was answered as the text "NULL"](bug-a-null-string-is-answered-as-text.md)
 - [An upgrade let a node read a field that only another node had stored](bug-a-part-that-is-nobodys-is-read-stale.md)
 - [A password that was not UTF-8 was changed in silence](bug-a-password-that-is-not-utf8-is-changed.md)
+- [A connection that was not being read never closed](bug-a-paused-connection-never-closes.md)
 - [A host that was paused kept the ended secret for its hints](bug-a-paused-host-keeps-the-ended-secret.md)
 - [`period = "0s"` meant one second](bug-a-period-of-zero-is-a-second.md)
 - [One standard port let `split` pass a design whose clients use a channel](bug-a-ping-port-hides-a-channels-split.md)
 - [The first rolling upgrade from the last release failed a right run](bug-a-plain-upgrade-fails-a-right-run.md)
+- [A port's own macro changed the request, but only in the model](bug-a-ports-own-macro-changes-the-request.md)
 - [A plain power cut gave a gap, since its copy "was behind"](bug-a-power-cut-is-called-a-copy-behind.md)
 - [A power cut of a checker's machine could give a gap](bug-a-power-cut-of-a-checkers-machine-gives-a-gap.md)
 - [A power cut erased a failure](bug-a-power-cut-turns-fail-into-pass.md)
+- [A procedure's variable lacked the processes that never call it](bug-a-procedures-variable-lacks-the-processes-that-never-call-it.md)
 - [A plain process that used no mailbox crashed its node](bug-a-process-with-no-mailbox-crashes.md)
 - [A quote in a reply hid a changed fee, and the replicas ended with different balances](bug-a-quote-hides-a-changed-fee.md)
+- [`upgrade` did not follow a rate that an edited condition sets to 0](bug-a-rate-that-is-set-to-zero-is-not-followed.md)
 - [A machine's restart revived a node that keeps nothing on disk](bug-a-reboot-revives-a-forgetful-node.md)
+- [A migration's rule that used recursion did not compile](bug-a-recursive-migration-does-not-compile.md)
 - [`--dir ../D` named another cluster, from a folder that was entered by a link](bug-a-relative-dir-below-a-link-names-another-cluster.md)
+- [The change away from 262fd4c accepted an old disk](bug-a-released-binary-settles-an-old-disk.md)
 - [A migration made by an earlier release could not be reversed if it came with a new variable](bug-a-released-migration-cannot-be-reversed.md)
 - [Hosts whose folder was renamed wrote into the cluster that took its name](bug-a-renamed-folder-loses-writes.md)
 - [After Ctrl-C, a second `restart` took two hosts of a group down together](bug-a-repeated-restart-stops-two-nodes-of-a-group.md)
@@ -83,13 +128,20 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A replaced machine's disk kept its power](bug-a-replaced-disk-keeps-the-secret.md)
 - [A replaced host's log no longer said that it was replaced](bug-a-replaced-host-was-not-told-so.md)
 - [`replace` of one machine at a time gave the verdict `gaps`](bug-a-replaced-machine-leaves-a-gap.md)
+- [`replace` of a running machine made every check fail](bug-a-replaced-machine-that-runs-on-fails-verify.md)
 - [A respelling that fails where the old code did not was shown to agree](bug-a-respelling-can-stop-a-node.md)
+- [A restart before a wait voided strong fairness](bug-a-restart-before-a-wait-voids-strong-fairness.md)
 - [A restart lost an output's values, though `check` proved that no fault does](bug-a-restart-empties-an-output.md)
+- [A checker that had been passed over kept no copy when it returned](bug-a-returned-checker-keeps-no-copy.md)
 - [An upgrade could not mend a group that a committed entry had stopped](bug-a-rolling-upgrade-cannot-mend-a-stopped-group.md)
+- [An invariant of a run took `Flushed(x)` for `x`, and `FaultsSoFar` for 0](bug-a-runs-invariant-took-placeholders.md)
 - [`simulate`, `chaos` and `judge` passed a wrong second reply](bug-a-second-reply-is-never-judged.md)
 - [A second start on an empty disk forgot that it was lost](bug-a-second-start-forgets-an-empty-disk.md)
 - [A second `app.Start` in one process got past the host's lock, and released it](bug-a-second-start-in-one-process-takes-the-lock.md)
+- [In the model, a send opened a broken connection again](bug-a-send-reopens-a-broken-connection.md)
+- [After an upgrade, a sender took a message that it had sent to another node](bug-a-sender-takes-its-own-old-message.md)
 - [A slow clock gave a well host a lost tail](bug-a-slow-clock-gives-a-well-host-a-lost-tail.md)
+- [The model never wiped a node of a declaration with one or two ids](bug-a-small-declaration-is-never-wiped.md)
 - [A plain process that kept a table in a global stopped at its first use](bug-a-sole-nodes-table-stops-it.md)
 - [A receipt from before a reversal gave a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
 - [`down` said that a stopped cluster still ran, if another cluster had its ports](bug-a-stopped-released-cluster-is-said-to-run.md)
@@ -100,21 +152,28 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A later `trust` gave the group to a node that had been left out](bug-a-third-trust-revives-a-given-up-era.md)
 - [A disk that garbled the page being written lost earlier, acknowledged writes](bug-a-torn-page-takes-acknowledged-writes.md)
 - [`check` asked for a line that the configuration had](bug-a-translation-alone-is-refused.md)
+- [A waiver of `split` outlived an edit of its inputs](bug-a-waiver-outlives-an-edit-of-its-inputs.md)
 - [One error of a resource's `Write` dropped the writes of 997 other steps](bug-a-write-error-drops-committed-writes.md)
 - [After an abandoned restore, `status` and the alerts said that all was well](bug-abandoned-restore-looks-well.md)
 - [An accumulator escaped the limit of a recursion](bug-accumulator-passes-the-recursion-limit.md)
 - [`acknowledge` turned a failure into a clean pass](bug-acknowledge-turns-fail-into-pass.md)
 - [An invariant that was added to a running cluster's design was never checked](bug-added-invariant-is-never-checked.md)
+- [`plan` and `status` gave advice about the wrong folder](bug-advice-names-the-wrong-folder.md)
 - [A specification's `\[\]P` was ignored for safety](bug-always-in-a-spec-is-ignored-for-safety.md)
 - [`acknowledge` exited with 0, and the verdict stayed `fail`](bug-an-acknowledgement-is-undone.md)
+- [A command that was undone kept what it did to a variable that its author added](bug-an-added-variable-is-not-undone.md)
 - [`defaultInitValue` in an `Any` was a string, and not `null`](bug-an-any-reply-has-no-null.md)
+- [A copy from before the first boot founded the cluster again](bug-an-early-copy-founds-the-cluster-again.md)
 - [`upgrade` did not follow an edit into later steps](bug-an-edit-is-not-followed-into-later-steps.md)
 - [`app.Start` revived a node that keeps nothing on disk](bug-an-embedded-forgetful-node-is-revived.md)
 - [A design with an embedded node could not undo a migration](bug-an-embedded-migration-has-no-way-back.md)
 - [An embedded node changed a Go string that was not UTF-8](bug-an-embedded-string-is-changed.md)
 - [A signal during `fallocate` or `statfs` stopped the host](bug-an-interrupted-fallocate-stops-the-host.md)
+- [An interrupted `replace` left a node that never led](bug-an-interrupted-replace-leaves-a-node-draining.md)
+- [An interrupted `trust` jammed its group, or shut nodes out](bug-an-interrupted-trust-jams-the-group.md)
 - [An edit that was seen in one item of a tuple counted for the others](bug-an-item-of-a-tuple-hides-a-changed-fee.md)
 - [After a reboot, an old copy of a data folder was accepted](bug-an-old-disk-after-a-reboot-repeats-tickets.md)
+- [An old disk of 262fd4c gave a false gap after an upgrade](bug-an-old-disk-without-receipts-gives-a-false-gap.md)
 - [After a restore, an earlier ticket was called unissued](bug-an-old-ticket-is-called-unissued.md)
 - [A `request` that left out a `Str` field was refused](bug-an-omitted-str-field-is-refused.md)
 - [Whoever overheard one order could give any](bug-an-overheard-order-gives-any-order.md)
@@ -124,6 +183,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A message that was added to a mailbox with `to` in an unusual way was never sent](bug-an-unrecognised-send-stays-at-home.md)
 - [A node went on where its design fails in a condition](bug-an-unused-condition-is-not-evaluated.md)
 - [After an upgrade, senders sent a set's old messages again](bug-an-upgrade-sends-old-messages-again.md)
+- [A node without `Boot` started on a lost disk if another role had one](bug-another-roles-boot-excuses-a-lost-disk.md)
 - [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
 - [Any client could stop an empty group](bug-any-client-can-claim-a-group.md)
 - [Any client with `-py` in its name could be taken for redis-py's asyncio client](bug-any-py-client-is-taken-for-asyncio.md)
@@ -140,6 +200,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A change of design accepted an old disk that a plain start refuses](bug-changed-design-skips-old-disk-refusal.md)
 - [A message that changed across a checker's restart was only a gap](bug-changed-message-is-only-a-gap.md)
 - [The `verify` command that `chaos` printed lacked `--dir`](bug-chaos-prints-a-command-that-does-not-run.md)
+- [`check` failed a right loop of three sends](bug-check-fails-a-loop-of-three-sends.md)
 - [A check in a subfolder was not kept, so no upgrade from its design could be reversed](bug-check-in-a-subfolder-blocks-the-reversal.md)
 - [`check` took an algorithm from the notes after a module](bug-check-takes-an-algorithm-outside-the-module.md)
 - [A checked reversal lost money](bug-checked-reversal-loses-money.md)
@@ -149,6 +210,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A host that stayed down switched its group's invariants off](bug-dead-host-switches-invariants-off.md)
 - [Hosts whose own name is 127.0.1.1 never linked over IPv6](bug-debian-own-name-with-ipv6-peers-never-links.md)
 - [Deleting a finished migration undid it](bug-deleted-migration-runs-its-back.md)
+- [Nodes without a disk let the model wipe a majority of the others](bug-diskless-nodes-let-the-model-wipe-a-majority.md)
 - [`down` in a copy of the folder exited with 0 while the cluster ran](bug-down-in-a-copy-stops-nothing.md)
 - [A restart reset a variable of a durable plain design](bug-durable-plain-variable-reset.md)
 - [A program ran a migration that `upgrade` had refused](bug-early-embedded-program-migrates-unchecked.md)
@@ -160,6 +222,11 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A channel gave one client's replies to another](bug-extra-channel-reply-goes-to-another-client.md)
 - [Saved progress vouched for invariants that it had never had](bug-extra-invariant-passes-unjudged.md)
 - [A failed step starved the other nodes of its host](bug-failed-step-starves-other-nodes.md)
+- [Fairness tried the answers of all nodes' detectors together](bug-fairness-explodes-with-a-detector-for-each-node.md)
+- [Fairness forced a false suspicion](bug-fairness-forces-a-false-suspicion.md)
+- [Fairness forced a timer that was kept restarted](bug-fairness-forces-a-restarted-timer.md)
+- [Fairness forced a timer that stays off on a fast network](bug-fairness-forces-a-timer-that-stays-off.md)
+- [Fairness that came through an operator forced a false suspicion](bug-fairness-through-an-operator-is-not-weakened.md)
 - [`FaultsSoFar` and `UnflushedSteps` were compiled as 0](bug-faults-so-far-is-compiled-as-zero.md)
 - [The host layout got 2 cuts in place of 200](bug-few-cuts-in-host-layout.md)
 - [A closing connection waited 20 s for a client that had reset it](bug-finish-waits-for-a-reset-stream.md)
@@ -181,6 +248,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A hung disk silenced a host at its own warning](bug-hung-disk-silences-host-at-its-warning.md)
 - [An assignment that changed nothing made `verify` fail a right run](bug-idle-assignment-fails-verify.md)
 - [`InMixedModel` stayed `FALSE` in a module that is taken by `INSTANCE`](bug-in-mixed-model-is-false-in-an-instance.md)
+- [`InMixedModel` spared a whole invariant during an upgrade](bug-in-mixed-model-spares-a-whole-invariant.md)
 - [Ctrl-C made a follower pass events that it had not read](bug-interrupted-follow-passes-unread-events.md)
 - [After an interrupted reversal, the way forward was not checked](bug-interrupted-reversal-skips-the-check.md)
 - [A broken invariant was laid on whichever node moved last](bug-invariant-failure-names-innocent-node.md)
@@ -188,6 +256,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [An upgrade that could not be reversed did not say so](bug-irreversible-upgrade-says-nothing.md)
 - [Half of a surrogate pair made two JSON strings one key](bug-json-lone-surrogates-merge-keys.md)
 - [A client's string was read as the model value of that name](bug-json-string-read-as-model-value.md)
+- [The judge of a history could run for hours on a large reply](bug-judge-is-stuck-on-a-large-reply.md)
 - [`judge` passed a cluster whose only node had died](bug-judge-passes-a-cluster-that-stays-dead.md)
 - [A kill in a long write of zeros made a node unsure](bug-kill-with-zeros-boots-unknown.md)
 - [A checker that lagged gave its whole backlog one cut](bug-lagging-checker-skips-cuts.md)
@@ -215,12 +284,15 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One new connection every half second held a follower's restart for 20 s](bug-new-connections-hold-a-restart.md)
 - [No test of real processes could see a missing flush](bug-no-real-test-saw-a-missing-flush.md)
 - [With `--no-split`, an early reply left after the ordinary one that followed it](bug-no-split-turns-replies-round.md)
+- [node-redis 4 could not count keys once a lead had left and returned](bug-node-redis-4-never-counts-again.md)
 - [Names that are not UTF-8, marked PEM files, and very long passwords](bug-odd-names-and-credentials.md)
 - [The new `verify` failed right recordings of plain designs](bug-old-plain-recordings-fail-verify.md)
 - [A `ONCE` that had run was told `OOM` during a restore](bug-once-gets-oom-in-a-restore.md)
 - [Request ids filled the memory of an empty store for good](bug-once-ids-fill-memory-for-good.md)
 - [After a reversed upgrade, a retried ONCE denied a write that had run](bug-once-retry-denies-a-write-after-reversal.md)
 - [A retried ONCE was told that it was not run, and then took effect](bug-once-under-way-told-not-run.md)
+- [An edit that was seen in one assignment counted for the variable's others](bug-one-assignment-is-seen-for-another.md)
+- [`upgrade` saw one key, one new item or a step of neither version for another](bug-one-leaf-is-seen-for-another.md)
 - [Some PlusCal options gave another verdict than the translator and TLC](bug-options-that-the-translator-drops.md)
 - [An output gave its next value to a client that had gone](bug-output-value-goes-to-gone-client.md)
 - [A checker that restarted gave up a design's own macros](bug-own-macro-gap-after-clean-restart.md)
@@ -229,6 +301,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`plan` deleted a folder of the user's, and replaced two files](bug-plan-deletes-the-users-files.md)
 - [A power cut after `plan` left the alerts and the unit empty](bug-plan-does-not-flush-its-ops-files.md)
 - [Two PlusCal options were ignored](bug-pluscal-option-nof-is-ignored.md)
+- [A node that read `Boot` started on a lost disk that no check had tried](bug-reading-boot-needs-no-checked-wipe.md)
 - [Two clean reboots excused every broken invariant for good](bug-reboots-excuse-broken-invariant.md)
 - [Plain designs that keep their keys were refused](bug-rebuilt-over-the-same-keys-is-refused.md)
 - [One failed read at a start was written into the log, over acknowledged writes](bug-recovery-writes-a-read-error-into-the-log.md)
@@ -247,6 +320,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`replace` and the commands after it said the wrong thing](bug-replace-misreports.md)
 - [`replace`, run on the old machine, saved the new secret there](bug-replace-on-the-old-machine-gives-it-the-new-secret.md)
 - [`replace` said "fenced", and a seat still counted in two places](bug-replace-splits-a-group.md)
+- [Replacing a running machine could leave a gap](bug-replacing-a-running-machine-leaves-a-gap.md)
 - [`replicated` confirmed additions that stopped all its replication](bug-replicated-stops-converging-past-64-mib.md)
 - [Requests of clients that had gone piled up without a bound](bug-requests-of-gone-clients-pile-up.md)
 - [`upgrade` refused harmless respellings, and its waiver covered harmful edits too](bug-respellings-refused.md)
@@ -260,12 +334,14 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A reversal merged two keys of a table](bug-reversal-merges-keys.md)
 - [After a full stop, `--reverse` went back two designs](bug-reverse-goes-to-the-wrong-design.md)
 - [A rewriting added an overflow that the design does not have](bug-rewrite-adds-overflow.md)
+- [The gate said that four right macros change messages](bug-right-own-macros-are-said-to-change-messages.md)
 - [One bit in a log's unused space made all of a host's nodes unsure](bug-rot-in-unused-space-costs-all-nodes.md)
 - [With two invariants, the verdict named a later event than the first bad one](bug-second-invariant-hides-the-first-bad-event.md)
 - [What one step sent to one box arrived in pieces](bug-sends-of-one-step-arrive-apart.md)
 - [Processes with a `Nonce` variable each drew equal nonces in the model](bug-separate-nonces-are-equal-in-the-model.md)
 - [A node counted only its own keys of a global that others extend](bug-shared-domain-not-refused.md)
 - [`simulate` left out an invariant in silence](bug-simulate-drops-invariant.md)
+- [`simulate` failed a right design for `ENABLED Next`](bug-simulate-fails-a-right-enabled.md)
 - [`simulate` failed an invariant about a process that is only in the model](bug-simulate-judges-an-invariant-about-a-model-only-process.md)
 - [`simulate` passed a design that never answered one name](bug-simulate-passes-a-dropped-word.md)
 - [`simulate` passed over a property without naming it](bug-simulate-passes-over-a-property.md)
@@ -275,14 +351,26 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A snapshot never ended under writes that changed nothing](bug-snapshot-never-ends.md)
 - [A snapshot took a follower past its memory budget](bug-snapshot-passes-memory-budget.md)
 - [`split` explained a second grant by a close that never happened](bug-split-cannot-see-a-close.md)
+- [`split` counted a step that a constraint dropped](bug-split-counts-a-dropped-step.md)
+- [`split` counted an operand that never decided](bug-split-counts-an-operand-that-never-decided.md)
 - [One assertion on a ghost switched the supplied client off](bug-split-drops-its-own-client-in-silence.md)
 - [`split` explained a lost write by a message from a process that never runs](bug-split-explains-a-loss-by-a-model-only-sender.md)
 - [`split` ignored replies that a client read without taking](bug-split-ignores-replies-that-are-not-taken.md)
 - [An early reply overtook its connection's held ones](bug-split-ignores-the-order-of-replies.md)
+- [`split` was explained by a start that no node has](bug-split-is-explained-by-a-start-that-is-not-deployed.md)
+- [`split` judged only the default size of group](bug-split-judges-only-the-default-replicas.md)
+- [`split` missed a constant behind a global](bug-split-misses-a-constant-behind-a-global.md)
+- [`split` missed an alternative that was not written in an `if`](bug-split-misses-an-alternative-outside-an-if.md)
+- [`split` needed no empty choice behind a variable](bug-split-needs-no-empty-choice-behind-a-variable.md)
+- [`split` needed no guard to block](bug-split-needs-no-guard-to-block.md)
 - [The supplied client sent a request only where the design's clients had](bug-split-never-sends-a-request-to-another-node.md)
 - [`split` passed code that it never ran](bug-split-passes-a-branch-that-it-never-ran.md)
+- [`split` passed on batches of one](bug-split-passes-on-batches-of-one.md)
+- [`split` ran a recursion past its base case](bug-split-runs-a-recursion-past-its-base-case.md)
+- [`split` stopped at an initial value beyond the model's bound](bug-split-stops-at-an-initial-value-beyond-the-models-bound.md)
 - [Splits were judged with a configuration that replaced compiled code](bug-splits-are-judged-on-replaced-code.md)
 - [A plain host crashed when it reported its variables](bug-status-crashes-plain-host.md)
+- [`status` showed the checker decades behind](bug-status-shows-the-checker-decades-behind.md)
 - [Clients that read slowly but steadily were disconnected](bug-steady-readers-cut-off.md)
 - [A stored integer was compiled as a small one](bug-stored-integer-is-compiled-as-small.md)
 - [A stored set was compiled as always empty](bug-stored-set-is-compiled-as-empty.md)
@@ -291,33 +379,43 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Under `sudo`, only `--dir` could be relative](bug-sudo-refuses-other-relative-paths.md)
 - [Under `sudo`, the user's binary ran as root](bug-sudo-runs-the-users-binary-as-root.md)
 - [A sum gave one group's total](bug-sum-gives-one-groups-total.md)
+- [`Tail` of a boxed string stopped the node](bug-tail-of-a-boxed-string.md)
 - [Taking a message and answering it in one `||` was refused](bug-take-and-send-in-one-statement-is-refused.md)
 - [Tests took a metric's help for its value](bug-tests-took-a-metrics-help-for-its-value.md)
+- [The checker never got past a spell of full memory](bug-the-checker-never-gets-past-a-full-memory.md)
+- [The checker stayed off after a full memory had passed](bug-the-checker-stays-off-after-a-full-memory.md)
 - [With the `RealSlots` that is compiled, the store failed its own check](bug-the-deployed-store-fails-its-own-check.md)
 - [The changelog gave no working way to upgrade `register` and `replicated`](bug-the-fixed-register-and-replicated-cannot-be-upgraded-to.md)
+- [The gate passed a macro that it could not try](bug-the-gate-skips-a-macro-that-it-cannot-try.md)
 - [The model dropped a third equal message to a set](bug-the-model-drops-a-third-equal-message.md)
 - [The prover took different code for the same, and the replicas ended with different balances](bug-the-prover-confuses-names.md)
 - [With many groups on a host, the store filled its own disk, and could not start again](bug-the-store-fills-its-own-disk-for-good.md)
+- [The checked upgrade from each released store exited with 3 again](bug-the-stores-waivers-go-stale.md)
 - [A process saw a message that the model hid from it](bug-thread-sees-message-for-other-node.md)
 - [A global with keys of three parts was shared, and read stale](bug-three-part-key-not-refused.md)
 - [A mailbox with keys of three parts dropped every message](bug-three-part-mailbox-loses-messages.md)
 - [The store's checks passed a design that lost what a trusted node held](bug-trust-check-passes-a-losing-design.md)
 - [A clock that went back let an earlier `trust` overrule a later one](bug-trust-is-ordered-by-a-clock.md)
-- [`trust` lost writes that named nodes held](bug-trust-loses-a-named-nodes-writes.md)
 - [Trusting nodes one at a time jammed their group](bug-trust-one-at-a-time-jams-the-group.md)
 - [A node that missed `trust` acknowledged writes that it never stored](bug-trust-returning-node-acks-what-it-lacks.md)
 - [A node that missed `trust` won an election with the history that was given up](bug-trust-returning-node-takes-the-lead.md)
 - [The tutorial's safe split let a client miss its own write](bug-tutorial-split-misses-own-write.md)
 - [Two upgrades that had begun from different folders blocked all later ones](bug-two-begun-upgrades-jam-for-good.md)
+- [Two `Boot` variables of a node shared one real witness](bug-two-boots-share-one-witness.md)
+- [Two draining nodes passed the lead to each other](bug-two-draining-nodes-pass-the-lead-to-each-other.md)
 - [With two inputs that named one output, a client got the other's reply](bug-two-inputs-share-one-output.md)
 - [`load` on two machines passed a store that lost every write](bug-two-load-machines-pass-lost-writes.md)
 - [A second reboot made a nonce look reused](bug-two-reboots-make-a-nonce-look-reused.md)
 - [Two replacements that missed each other both exited with 0](bug-two-replacements-split-the-roster.md)
 - [Two runs of `replace` at once left machines with different secrets](bug-two-replaces-split-the-secret-for-good.md)
+- [Two restarts at once stopped two nodes of a group](bug-two-restarts-stop-two-nodes.md)
 - [Two restores at once jammed a cluster](bug-two-restores-jam-a-cluster.md)
 - [`outcome unknown` showed a write that a crash then lost](bug-unknown-shows-an-unflushed-write.md)
 - [An argument that the design never evaluates stopped the node](bug-unneeded-argument-stops-node.md)
 - [`up` just after the folder was moved exited with 0, and the cluster then went down](bug-up-after-a-move-says-that-it-serves.md)
+- [`up` did not say why a disk from before an upgrade was refused](bug-up-hides-the-advice-to-revive.md)
+- [`up` and `upgrade` took an invariant that stopped the checker](bug-up-takes-an-invariant-that-stops-the-checker.md)
+- [`up` took an invariant with a constant that only the model has](bug-up-takes-an-invariant-with-a-constant-of-the-model.md)
 - [A slow `up` brought an ended password back](bug-up-undoes-a-password-rotation.md)
 - [An upgrade that added a port took the cluster down](bug-upgrade-adds-a-port.md)
 - [`upgrade` approved a changed rate, and the replicas ended with different balances](bug-upgrade-approves-hidden-rate.md)
@@ -334,8 +432,10 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`verify` failed a host that started during the check](bug-verify-fails-a-booting-host.md)
 - [`verify` failed a dead host's folder that was being deleted](bug-verify-fails-a-folder-being-deleted.md)
 - [`verify` called a true invariant false for `colour\[HostOf\[self\]\]`](bug-verify-fails-right-run.md)
+- [`verify` passed without the log of a host that answered it and then stopped](bug-verify-passes-a-host-that-answered-and-stopped.md)
 - [`verify` passed a run that its checker had failed](bug-verify-passes-after-checker-failed.md)
 - [`verify` passed without the log of a host that was running](bug-verify-passes-without-a-running-host.md)
 - [`verify` stopped with an error while a copy was being deleted](bug-verify-trips-on-a-deleted-copy.md)
+- [Requests that waited in the design shut its JSON port](bug-waiting-requests-shut-a-json-port.md)
 - [A set that `with` named changed with a later assignment](bug-with-set-follows-later-assignment.md)
 - [A write that only dropped keys of another node's part was built, and lost](bug-write-to-other-node-not-refused.md)
