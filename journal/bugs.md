@@ -13,6 +13,8 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`split` passes an unsafe case that another hides within the bounds](bug-split-passes-a-case-that-another-hides.md)
 - [`verify` passes a run whose invariant was false between two cuts](bug-an-invariant-between-two-cuts-passes.md)
 - [`upgrade` passes an edit whose small effects break nothing](bug-a-seen-difference-hides-a-larger-one.md)
+- [The gate passes an own macro that lacks a delivery of the real link](bug-an-own-macro-lacks-a-real-delivery.md)
+- [A founded start counts though no check takes a step from it](bug-a-founded-start-that-takes-no-step.md)
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
 - [A loop that ends without a counter is taken to send for ever](bug-a-bounded-loop-is-taken-to-send-for-ever.md)

@@ -1,6 +1,7 @@
 package coverage_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"instep/internal/checker/check"
 	"instep/internal/model/project"
+	"instep/internal/selftest/known"
 )
 
 const twoBoots = `---- MODULE M ----
@@ -79,4 +81,20 @@ func foundings(t *testing.T, files map[string]string) (names []string, err error
 		}
 	}
 	return names, nil
+}
+
+func TestAFoundedStartMustTakeAStep(t *testing.T) {
+	got, err := foundings(t, map[string]string{
+		"M.tla":          twoBoots,
+		"c.cfg":          "ACTION_CONSTRAINT SomeBlank\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
+		project.FileName: "[[check]]\nconfig = \"c.cfg\"\n",
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if len(got) == 0 {
+		wrong = errors.New("the gate finds no hole")
+	}
+	known.Issue(t, "a-founded-start-that-takes-no-step", wrong)
 }

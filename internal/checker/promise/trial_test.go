@@ -34,13 +34,12 @@ func (g gated) holes(t *testing.T) string {
 		}
 		return text
 	}
-	dir := t.TempDir()
 	const safe = "INVARIANT Safe\nCHECK_DEADLOCK FALSE\n"
 	checks := "[[check]]\nconfig = \"M.cfg\"\n"
 	if g.otherConfig != "" {
 		checks += "[[check]]\nconfig = \"other.cfg\"\n"
 	}
-	for name, text := range map[string]string{
+	return holesOfX(t, map[string]string{
 		"other.cfg": safe + g.otherConfig,
 		"M.tla": fmt.Sprintf(`---- MODULE M ----
 EXTENDS Integers, Sequences, Bags, Instep
@@ -59,7 +58,13 @@ Safe == me[1] = 1
 ====`, or(g.read, fmt.Sprintf(take, "m")), or(g.write, keep), or(g.keys, "[_]"), or(g.step, sendOne), or(g.declare, "x = "+boxes)),
 		"M.cfg":          safe + "CONSTANT Size = 2\n" + g.config,
 		project.FileName: checks + "[resource.x]\n" + or(g.settings, `kind = "reliable-link"`),
-	} {
+	})
+}
+
+// holesOfX is holes for a design with these files.
+func holesOfX(t *testing.T, files map[string]string) string {
+	dir := t.TempDir()
+	for name, text := range files {
 		must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	p, err := project.Open(dir)
