@@ -13,4 +13,4 @@ That window is narrow. 500 starts beside such goroutines did not hit it, so its 
 **Wrong guess.** That a host counts as stopped before its sockets are closed. In 60 stops and 60 kills, its ports were free at the moment at which its lock was.
 Holding `syscall.ForkLock` would not do: the kernel resumes the parent before it closes the child's descriptors.
 
-**Tests.** `TestAPortIsFreeOnceItsListenerIsClosed` in `porttest` and `TestANodeStartsAgainWhileItsProgramStartsAChild` in `serve`, which both failed before, and `TestAUDPAddressIsTakenUntilItsSocketIsClosedThoughThatIsShared` in `kernel`.
+**Tests.** `TestAPortIsFreeOnceItsListenerIsClosed` in `porttest` and `TestANodeStartsAgainWhileItsProgramStartsAChild` in `serve`, which both failed before, and `TestAUDPAddressIsTakenUntilItsSocketIsClosedThoughThatIsShared` in `kernel`, which fails if `CloseUDP` only closes.

@@ -16,7 +16,7 @@ That covers every write, with `ONCE` or without, since the block has all of `Cha
 | List them in a fourth argument of `Confine` | I built this first. The tool of 277547b0 could then not verify a cluster that had gone back to it, and the changed line left 109 ids without a waiver for the upgrade. |
 
 **Tests.** `TestACommandThatUsesAnAddedVariableIsRefused` in `ops/cluster`, whose four designs were built before. `TestACommandThatIsUndoneLeavesItsCountAsItWas` keeps the count in `table`, on real nodes.
-`TestConfineRefusesAVariableThatIsNotMarked` in `lower` has each kind of statement.
+`TestConfineRefusesAVariableThatIsNotMarked` in `lower` has each kind of statement. These two were seen to fail later, with the undoing and the refusal taken out.
 
 **Cost.** The store's generated Go is the same. A scratch variable in `Change`, or a read of `applied`, now needs the mark.
 Whoever marks a variable, or changes one elsewhere than in `Change`, has changed the protocol, and must carry it in snapshots and backups. A copy of an earlier release's store has no marks, and is not refused.

@@ -6,8 +6,9 @@
 
 **Cause.** The loop wrote its messages itself. So did a design's `Print`, and an embedded node's handler.
 
-**Fix.** Messages wait in a queue of 16 MiB, and another goroutine writes them. Beyond that they are counted and dropped. An embedded design's `Print` expression still writes to standard error at once.
+**Fix.** Messages wait in a queue of 16 MiB, and another goroutine writes them. Beyond that they are counted and dropped. The first fix left out an embedded design's `Print` expression, which a later reading found. All embedded nodes of a program now share one such queue.
 
 **Test.** `TestAHungWriterHoldsUpNobodyAndLossesAreCounted` tests the queue, which is new, so it was not run on the old code. Only the tester's script freezes a real file system.
+`TestAnEmbeddedDesignsPrintDoesNotWaitForStandardError` fills a pipe, and failed before.
 
 **Cost.** A kill can lose the messages that wait.

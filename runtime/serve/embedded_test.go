@@ -33,7 +33,8 @@ func shareSockets(t *testing.T) {
 	}
 }
 
-func TestANodeStartsAgainWhileItsProgramStartsAChild(t *testing.T) {
+// foundOneNode gives a design, and the folder of a new cluster with one node of it.
+func foundOneNode(t *testing.T) (*node.Design, string) {
 	c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 1, Layout: deploy.NodeLayout, Port: porttest.Reserve(t)})
 	if err != nil {
 		t.Fatal(err)
@@ -45,8 +46,13 @@ func TestANodeStartsAgainWhileItsProgramStartsAChild(t *testing.T) {
 	}
 	design := nodetest.Design(1, node.KindLink)
 	design.Settings[nodetest.Port].Protocol = ""
+	return design, c.Dir
+}
+
+func TestANodeStartsAgainWhileItsProgramStartsAChild(t *testing.T) {
+	design, dir := foundOneNode(t)
 	for start := range 3 {
-		e, err := Embed(design, c.Dir, 0, Program{Log: slog.New(slog.DiscardHandler)})
+		e, err := Embed(design, dir, 0, Program{Log: slog.New(slog.DiscardHandler)})
 		if err == nil {
 			shareSockets(t)
 			err = e.Stop()

@@ -22,7 +22,6 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/tune"
-	"instep/runtime/data"
 	"instep/runtime/node"
 )
 
@@ -183,7 +182,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 		return err
 	}
 	defer s.close()
-	data.PrintLine = func(text string) { s.messages.Put(len(text), func() { fmt.Fprintln(os.Stderr, text) }) }
+	queuePrints(s.messages)
 	if command == "settle" {
 		if err := s.findCompany(ctx); err != nil {
 			return err
