@@ -17,4 +17,4 @@ A model read the entries of fixed bugs for what they leave open, and listed thes
 - Outage on toy disks: [the-store-fills-its-own-disk-for-good](bug-the-store-fills-its-own-disk-for-good.md). The budget omits 32 KB of schema for each node's first checkpoint; 7 of 24 seeds fail at 384 KiB.
 - False alarm: [verify-fails-a-folder-being-deleted](bug-verify-fails-a-folder-being-deleted.md) (a deletion that stalls 100 ms); [a-send-reopens-a-broken-connection](bug-a-send-reopens-a-broken-connection.md) (after a restart); [a-later-restart-erases-a-revivals-failure](bug-a-later-restart-erases-a-revivals-failure.md) and [own-macro-gap-after-clean-restart](bug-own-macro-gap-after-clean-restart.md) (a gap after a checker's restart); [old-plain-recordings-fail-verify](bug-old-plain-recordings-fail-verify.md).
 - Needless refusal: [a-stale-receipt-gives-a-false-gap](bug-a-stale-receipt-gives-a-false-gap.md) (one start needs --revive); [a-stopped-released-cluster-is-said-to-run](bug-a-stopped-released-cluster-is-said-to-run.md); [a-list-of-counters-is-refused](bug-a-list-of-counters-is-refused.md); [a-backup-from-a-copied-folder-finds-no-hosts](bug-a-backup-from-a-copied-folder-finds-no-hosts.md) (another user's copy).
-- Delay: [new-connections-hold-a-restart](bug-new-connections-hold-a-restart.md) (20 s); [steady-readers-cut-off](bug-steady-readers-cut-off.md); [hung-disk-silences-host-at-its-warning](bug-hung-disk-silences-host-at-its-warning.md) (an embedded Print); [function-set-over-the-limit-hangs-a-node](bug-function-set-over-the-limit-hangs-a-node.md) and [huge-union-hangs-a-node](bug-huge-union-hangs-a-node.md) (just under the limit, or named first).
+- Delay: [new-connections-hold-a-restart](bug-new-connections-hold-a-restart.md) (20 s); [steady-readers-cut-off](bug-steady-readers-cut-off.md).
