@@ -9,4 +9,4 @@ Found twice by an independent tester (a model) of [the trials of macros](bug-the
 - **Test.** `TestAnOwnMacroIsAHoleUnlessItPassesATrial`.
 - **What failed.** The first unification made parts as it went, and never ended on a shape that is in itself, as that of `yield <<m, self>>` is.
 - **Cost.** A right macro that looks into messages needs a waiver, as does a link of one slot with a constant for "empty". The corpus's systems need no more waivers.
-- **Limit.** What a macro does to all messages alike, such as dropping each one while its queue is long, is still judged only in the first few states.
+- **Limit.** What a macro does to all messages alike, such as dropping each one while its queue is long, is judged [by runs of messages](bug-an-own-macro-lacks-a-real-delivery.md).

@@ -1,6 +1,6 @@
-# The gate passes an own macro that lacks a delivery of the real link
+# The gate passed an own macro that lacked a delivery of the real link
 
-**Open. Found by** an independent tester (a model) of the rule that a macro may only carry messages. Each of three designs passed `up`, and a real node then broke a checked invariant, which `verify` reported.
+**Found by** an independent tester (a model) of the rule that a macro may only carry messages. Each of three designs passed `up`, and a real node then broke a checked invariant, which `verify` reported.
 
 **How it showed.**
 
@@ -8,12 +8,20 @@
 - The macro puts an older message in the place of the second. A queue that drops what comes beyond two passes too, though that was only built.
 - One link's macro empties another link's variable. Compiled code leaves that out, so the withdrawn message arrives.
 
-**Cause.** `judgeMailbox` in `promise/links.go` never requires that different messages of one sender can be read in the order sent, and `carriage.go` gives all messages one shape.
-`withoutRecords` there takes every other variable for a ghost, even another resource.
+**Cause.** `judgeMailbox` in `promise/links.go` never required that different messages of one sender can be read in the order sent, and `carriage.go` gave all messages one shape.
+`withoutRecords` there took every other variable for a ghost, even another resource.
 
-**Why it is open.** Nothing has been tried. The trials could require the delivery in order of as many messages as the macro lets through, and an assignment to another resource could be a hole.
-The case "a recursive operator" of `TestAnOwnMacroIsAHoleUnlessItPassesATrial` is such a stack, and would have to change.
+**Fix.** `promise/delivery.go` makes the macros follow what a real link can do. A macro only carries messages, so numbered ones stand for all.
 
-**Until then,** use the standard macros of links.
+- One sender's messages are read in order, with one, two or all sent ahead. There are at least 24, and more than any number in the macro or its initial value. A number too large for that makes the macro untried.
+- Each two senders alternate. For each sender and one other, four messages are sent and read in each order that a real link allows.
+- An own multicast must reach each mailbox that it names, and leave the others alone.
+- A write that waits is a bound, as `LinkCapacity` is, and the run goes on after a read.
 
-**Tests.** `TestAMacroThatLacksADeliveryOfTheRealLinkIsAHole` and `TestAMacroThatEditsAnotherLinkIsAHole` are expected to fail.
+`promise/effects.go` refuses, from the text, an assignment to another resource, to a node's state or to another mailbox, and a look at another mailbox outside a bound.
+
+**Limit.** It is no proof: a macro could compute a larger threshold from small numbers, or need three senders to go wrong. A proof would compare macro and link in each state of the search; that was not built.
+
+**Tests.** Those of `promise/delivery_test.go`. The case "a recursive operator" of `TestAnOwnMacroIsAHoleUnlessItPassesATrial` was a stack that expected no hole. It now expects one, and a queue has taken its name.
+
+**Cost.** The trials of the corpus's seven systems took 1 to 13 ms, and take 6 to 149 ms. None of them has a new hole.

@@ -8,4 +8,4 @@ Found by an independent tester (a model) of recent fixes.
 - **Also found.** Own macros for a link's length and toggle were not judged, nor was the setting `read`, which no check runs.
 - **Test.** `TestAnOwnMacroIsAHoleUnlessItPassesATrial` in `checker/promise`.
 - **Cost.** Five of the corpus's systems need six more waivers. One is for an order of senders in `replicated_kv` that the gate had skipped.
-- **Limit.** A trial is no proof. It does not see what a macro promises in later states, such as a queue that drops its third message. [Its text must show](bug-a-macro-treats-some-messages-unlike-others.md) that it treats all messages alike. On a link, `verify` still runs the macro on each recorded read.
+- **Limit.** A trial is no proof. It does not see what a macro promises in later states than [its runs](bug-an-own-macro-lacks-a-real-delivery.md) reach. [Its text must show](bug-a-macro-treats-some-messages-unlike-others.md) that it treats all messages alike. On a link, `verify` still runs the macro on each recorded read.

@@ -21,10 +21,12 @@ func (t *trial) judgeMailbox(read access, key value.Value) {
 			t.failsToCarry(read, a)
 			continue
 		}
+		if t.carries() {
+			t.judgeOrder(key, a, read, senders)
+		}
 		b := slices.IndexFunc(senders, func(b access) bool { return b.node != a.node && b.isLikelyTo(key) })
 		if b >= 0 && a.isLikelyTo(key) {
-			t.require(t.overtakes(key, a, senders[b], read), a,
-				t.linkPromise(a, read, "order of senders", "keeps one order across all senders", "let the macro keep a queue for each sender"))
+			t.judgeTwoSenders(key, a, senders[b], read)
 		}
 		t.require(!t.merges(key, a, read) && !t.mindsRepeats(key, a, read), a,
 			t.linkPromise(a, read, "equal messages", "drops or holds up a message that equals an earlier one", "let the macro keep a bag"))
@@ -34,6 +36,18 @@ func (t *trial) judgeMailbox(read access, key value.Value) {
 			t.require(loss.isLiveness && t.drops(key, a, read), a, loss)
 		}
 	}
+}
+
+// judgeTwoSenders requires that the messages of two nodes can be read in any order that keeps each node's own.
+func (t *trial) judgeTwoSenders(key value.Value, a, b, read access) {
+	overtakes := t.overtakes(key, a, b, read)
+	if t.carries() {
+		plain, overtaking := mixes(a, b)
+		t.requireDelivery(t.followsAll(key, read, plain), a, read)
+		overtakes = overtakes && t.followsAll(key, read, overtaking)
+	}
+	t.require(overtakes, a,
+		t.linkPromise(a, read, "order of senders", "keeps one order across all senders", "let the macro keep a queue for each sender"))
 }
 
 func (t *trial) linkPromise(send, read access, name, promised, weaker string) Promise {

@@ -77,16 +77,20 @@ func Find(d *ir.Design, placed *layout.Layout, liveness bool, checks ...Model) (
 
 // try runs the trials of each resource that compiled code uses through a macro of the design's own.
 func try(d *ir.Design, placed *layout.Layout) (all []*trial) {
-	machine := eval.New(d).Machine()
+	program := eval.New(d)
+	machine := program.Machine()
 	mapped := ownMapped(d)
 	for _, r := range placed.Resources {
 		if !mapped[r.Var] {
 			continue
 		}
-		t := &trial{Resource: r, design: d, machine: machine, outcome: outcome{passed: map[string]bool{}}}
+		t := &trial{
+			Resource: r, design: d, program: program, machine: machine,
+			macros: map[use]*eval.Macro{}, outcome: outcome{passed: map[string]bool{}},
+		}
 		t.findAccesses(placed)
 		if slices.ContainsFunc(t.accesses, access.isOwn) {
-			t.judge()
+			t.judge(placed)
 			all = append(all, t)
 		}
 	}

@@ -26,6 +26,11 @@ EXTENDS Integers, Sequences, Instep
             $variable := SubSeq($variable, 1, i - 1) \o SubSeq($variable, i + 1, Len($variable)); yield m; } }
         write { yield Append($variable, $value); }
     }
+    mapping macro Swap {
+        read { with (i \in DOMAIN $variable \cap {1, 2}, m = $variable[i]) {
+            $variable := SubSeq($variable, 1, i - 1) \o SubSeq($variable, i + 1, Len($variable)); yield m; } }
+        write { yield Append($variable, $value); }
+    }
     mapping macro Sieve {
         read { with (i \in DOMAIN $variable, m = $variable[i]) { $variable := SubSeq($variable, i + 1, Len($variable)); yield m; } }
         write { either { yield Append($variable, $value); } or { yield $variable; } }
@@ -72,6 +77,7 @@ func TestAMacroMayPromiseNoMoreThanItsLink(t *testing.T) {
 		{"Heap", "<<>>", "reliable-link", toAny, true, nil},
 		{"Heap", "<<>>", "link", toAny, false, nil},
 		{"Heap", "<<>>", "link", toAny, true, []string{loss}},
+		{"Swap", "<<>>", "reliable-link", toAny, false, []string{order}},
 		{"Sieve", "<<>>", "link", toNext, true, nil},
 		{"Sieve", "<<>>", "link", toAny, true, []string{order}},
 		{"Set", "{}", "reliable-link", toAny, false, []string{"equal messages on mail"}},

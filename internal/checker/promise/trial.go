@@ -14,6 +14,8 @@ import (
 // maxStarts bounds the initial values that are tried for one resource.
 const maxStarts = 256
 
+const changedMessages = "changed messages"
+
 // The messages of a trial. They stand for any, since a macro may only carry them.
 var (
 	first  = value.Model("first")
@@ -25,7 +27,9 @@ var (
 type trial struct {
 	*layout.Resource
 	design   *ir.Design
+	program  *eval.Program
 	machine  *eval.Machine
+	macros   map[use]*eval.Macro
 	accesses []access
 	reached  map[diag.Pos]bool // the statements of those
 	carriage *carriage         // nil unless the resource has messages
@@ -34,8 +38,19 @@ type trial struct {
 	outcome
 }
 
+// use is a statement in one instance of its process.
+type use struct {
+	stmt ir.Stmt
+	node node
+}
+
 // judge tries each access from each initial value.
-func (t *trial) judge() {
+func (t *trial) judge(placed *layout.Layout) {
+	for _, a := range t.accesses {
+		if a.isOwn() {
+			t.judgeEffects(a, placed)
+		}
+	}
 	starts, err := t.machine.Initials(t.Var)
 	if err != nil || len(starts) > maxStarts {
 		for _, a := range t.accesses {
@@ -126,9 +141,15 @@ func (t *trial) changes(a access, how string) {
 		hint = fmt.Sprintf("map it via %s, which EXTENDS Instep gives, with the initial value Links(ids); or %s", t.Kind.Traits().Views[0], hint)
 	}
 	t.require(false, a, Promise{
-		Name: "changed messages", isUnsound: true, Hint: hint,
+		Name: changedMessages, isUnsound: true, Hint: hint,
 		Message: fmt.Sprintf("the macro %s %s, so no check has explored what %s really does", a.view.Macro, how, t.Var.Short),
 	})
+}
+
+// carries reports whether the macros have only carried messages so far.
+func (t *trial) carries() bool {
+	_, isChanged := t.passed[changedMessages+" on "+t.Var.Name]
+	return !isChanged
 }
 
 // failsToCarry notes that a message did not get through the macros of some accesses as it was.
@@ -185,10 +206,15 @@ func (t *trial) lacksConstant() (lacks bool) {
 // write gives the states after a value is written in one of the given states.
 func (t *trial) write(states []value.Value, a access, key, message value.Value) []value.Value {
 	if a.how.Access().Index == layout.InValue {
-		message = value.Func([]value.Value{value.String("body"), value.String("to")}, []value.Value{message, value.Set(key)})
-		key = value.None
+		return t.cast(states, a, value.Set(key), message)
 	}
 	return t.run(states, a, key, message, func(value.Value) bool { return true })
+}
+
+// cast is write for a multicast to a set of mailboxes.
+func (t *trial) cast(states []value.Value, a access, to, message value.Value) []value.Value {
+	written := value.Func([]value.Value{value.String("body"), value.String("to")}, []value.Value{message, to})
+	return t.run(states, a, value.None, written, func(value.Value) bool { return true })
 }
 
 // read gives the states after the message is read in one of the given states.
@@ -202,7 +228,11 @@ func (t *trial) gives(states []value.Value, a access, key, answer value.Value) b
 }
 
 func (t *trial) run(states []value.Value, a access, key, arg value.Value, keep func(yielded value.Value) bool) (next []value.Value) {
-	macro := t.machine.Macro(a.stmt, a.process, a.id)
+	macro := t.macros[use{a.stmt, a.node}]
+	if macro == nil {
+		macro = t.machine.Macro(a.stmt, a.process, a.id)
+		t.macros[use{a.stmt, a.node}] = macro
+	}
 	for _, state := range states {
 		// A way through the macro that fails shows nothing that a real resource does.
 		_ = macro.Run(key, state, arg, func(after, yielded value.Value) {

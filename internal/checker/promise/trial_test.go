@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	take    = `await $variable # <<>>; with (m = Head($variable)) { $variable := Tail($variable); yield %s; }`
-	keep    = `yield Append($variable, $value);`
-	stamp   = `yield Append($variable, [$value EXCEPT !.from = self]);`
-	boxes   = `[n \in 1..2 |-> <<>>]`
-	sendOne = `if (self = 1) { x[2] := [from |-> 0]; } else { got := x[self]; }`
+	take     = `await $variable # <<>>; with (m = Head($variable)) { $variable := Tail($variable); yield %s; }`
+	takeLast = `await $variable # <<>>; with (m = Last($variable)) { $variable := SubSeq($variable, 1, Len($variable) - 1); yield m; }`
+	keep     = `yield Append($variable, $value);`
+	stamp    = `yield Append($variable, [$value EXCEPT !.from = self]);`
+	boxes    = `[n \in 1..2 |-> <<>>]`
+	sendOne  = `if (self = 1) { x[2] := [from |-> 0]; } else { got := x[self]; }`
 )
 
 // gated is a design of two nodes with one macro of its own. A field that is left out is that of a right queue on a link.
@@ -135,11 +136,12 @@ func TestAnOwnMacroIsAHoleUnlessItPassesATrial(t *testing.T) {
 			read:  `with (m \in BagToSet($variable)) { $variable := $variable (-) SetToBag({m}); yield m; }`,
 			write: `await BagCardinality($variable) < 9; yield $variable (+) SetToBag({$value});`,
 		},
-		"a recursive operator":        {read: `await $variable # <<>>; with (m = Last($variable)) { $variable := SubSeq($variable, 1, Len($variable) - 1); yield m; }`},
-		"a count":                     {declare: `cnt = 0, x = ` + boxes, write: `cnt := cnt + 1; ` + keep},
-		"a sum and an assertion":      {declare: `sum = 0, x = ` + boxes, write: `assert $value.from = 0; if ($value.from >= 0) { sum := sum + $value.from; }; ` + keep},
-		"a wait for another variable": {declare: `up = TRUE, x = ` + boxes, read: `await up; ` + fmt.Sprintf(take, "m"), want: untried},
-		"two keys":                    {keys: "[_][_]", declare: `x = [n \in 1..2 |-> ` + boxes + `]`, step: `x[2][1] := 1; hear: got := x[self][1]`, want: untried},
+		"a recursive operator":            {read: takeLast, write: `yield <<$value>> \o $variable;`},
+		"a stack by a recursive operator": {read: takeLast, want: "delivery"},
+		"a count":                         {declare: `cnt = 0, x = ` + boxes, write: `cnt := cnt + 1; ` + keep},
+		"a sum and an assertion":          {declare: `sum = 0, x = ` + boxes, write: `assert $value.from = 0; if ($value.from >= 0) { sum := sum + $value.from; }; ` + keep},
+		"a wait for another variable":     {declare: `up = TRUE, x = ` + boxes, read: `await up; ` + fmt.Sprintf(take, "m"), want: untried},
+		"two keys":                        {keys: "[_][_]", declare: `x = [n \in 1..2 |-> ` + boxes + `]`, step: `x[2][1] := 1; hear: got := x[self][1]`, want: untried},
 
 		"a port":   {settings: `kind = "port"`, step: ask, want: untried},
 		"a boot":   {settings: `kind = "boot"`, step: ask, read: `yield "intact";`, want: untried},
