@@ -1,14 +1,22 @@
 # The original of a moved folder still starts
 
-**Found by** an independent tester (a model) of the fix for [copies of a whole folder](bug-an-old-disk-looks-like-a-power-cut.md). **Open.**
+**Found by** an independent tester (a model) of the fix for [copies of a whole folder](bug-an-old-disk-looks-like-a-power-cut.md). It is fixed if the copy can reach its original, and **open if it cannot.**
 
 **How it showed.** A cluster's folder was copied to another disk without its receipts, as the manual then said, and ran there. After a reboot the original was started. `tickets` gave ticket 2 again, and `verify` passed.
 
-**Cause.** The original is untouched, down to its files' births, and the reboot has taken the witness. It is the same as a folder that was never copied, so no rule on it can tell.
+**Cause.** The original was untouched, down to its files' births, and the reboot had taken the witness.
 
-**Rejected.** That the copy spoil the original's receipt when it starts: the original may be unmounted or on another machine, and a trial of a backup would stop the real cluster.
-A record outside the folder has no place that is sure to outlive a reboot, as in a container.
+**Fix,** in `machine/home.go`. A note in `run/` names the folder in which a host last ran, so a copy knows its original. After its boot and before any step, the host changes the original's note to say that it has moved.
+That folder is then refused, for every design that stores anything: a store on one machine has all its disks there. With `--revive` it starts, retires the copy in its turn, and `verify` gives a gap.
+The copy does not start if its original is there and cannot be written, or still runs.
 
-**Meanwhile.** The manual's procedure deletes the original before the receipts.
+A copy that is only read, verified or refused changes nothing. A trial of a backup on the same machine does stop the real folder's next start, which at first seemed a reason against this fix.
+But the trial has overwritten the shared witness anyway, and the refusal names the one file to delete.
 
-**Test.** `TestAFolderThatWasMovedDoesNotStartInItsOldPlace` in `wal` is expected to fail.
+**What is left** is an original that is not at its old path when the copy first starts: on another machine, unmounted, renamed, hidden by the new disk, or another user's. So is one that only 513a21a5 or an earlier release has run in, which has no note.
+Nothing is written to such a folder, so it is the same as one that was never copied, which must start. On another machine no evidence can reach it.
+On the same machine, a record outside the folder could. That was not built, because no place is sure to outlive a reboot: a container has none, and the home of the service's user may be the folder itself.
+
+**Tests,** in `ops/cluster`. `TestAFolderThatWasMovedDoesNotStartInItsOldPlace` and `TestTheOriginalOfATrialStartsWithoutItsNote` failed before. `TestAnOriginalThatItsCopyCannotReachDoesNotStart` is expected to fail.
+
+**Cost.** A small file for each host, which is read at each start and flushed at the first in a folder. It was not timed.

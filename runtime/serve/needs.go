@@ -8,6 +8,7 @@ import (
 
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/runtime/schema"
 )
@@ -83,9 +84,24 @@ func (s *server) openFiles() error {
 	return nil
 }
 
+// requireHome refuses a folder that the host has left for a copy, unless the loss is accepted or no node keeps anything.
+// Even a design that knows an old disk is refused, since all of a group's disks may be in this folder.
+func (s *server) requireHome() error {
+	err := s.machine.RequireHome(s.config.Host)
+	if !errors.Is(err, machine.ErrMoved) {
+		return err
+	}
+	keeps := func(n deploy.Node) bool { return isDurable(s.config.Design.Schema, n.Index) }
+	if !s.config.Needs.Waived && slices.ContainsFunc(s.config.Cluster.NodesOn(s.config.Host), keeps) {
+		return err
+	}
+	s.config.Receipt.Disown()
+	return nil
+}
+
 // explainLoss adds the ways out to an error for unmet needs.
 func (s *server) explainLoss(err error) error {
-	if !errors.Is(err, wal.ErrLostData) {
+	if !errors.Is(err, wal.ErrLostData) && !errors.Is(err, machine.ErrMoved) {
 		return err
 	}
 	return fmt.Errorf("%w; bring the data back, or accept the loss with \"instep up --revive\" or by creating the file %s",

@@ -175,6 +175,9 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 		return err
 	}
 	s.config.Needs.Data = s.config.Needs.Data && !s.config.Found
+	if err := s.requireHome(); err != nil {
+		return err
+	}
 	s.listenHost = listenHost(c, id)
 	if s.listenHost != "" {
 		s.config.Log.Info("the machine's own name resolves to a loopback address, so it listens on every address", "peer", c.Hosts[id].Peer)
@@ -232,6 +235,9 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	// The boot is on disk, and no node has taken a step. A host that ends before this can still be founded.
 	if err := s.machine.EndFounding(id); err != nil {
+		return err
+	}
+	if err := s.machine.MakeHome(id); err != nil {
 		return err
 	}
 	err = s.startSource()

@@ -22,6 +22,8 @@ type Receipt struct {
 	// Writes go to one page, and move on when a flush of the file begins. So one of the three is always at rest.
 	current int
 	isDirty bool
+
+	isDisowned bool
 }
 
 // OpenReceipt opens a receipt, which it makes if there is none.
@@ -39,6 +41,9 @@ func OpenReceipt(path string) (*Receipt, error) {
 // Close closes the file.
 func (r *Receipt) Close() error { return r.file.Close() }
 
+// Disown says that the host has run on in another folder. The next boot then takes this one for a copy.
+func (r *Receipt) Disown() { r.isDisowned = true }
+
 // read gives nil if the receipt names no block.
 func (r *Receipt) read() (*record.Receipt, error) {
 	if r == nil {
@@ -50,7 +55,7 @@ func (r *Receipt) read() (*record.Receipt, error) {
 		return nil, fmt.Errorf("the log's receipt: %w", err)
 	}
 	found := record.ReadReceipt(content)
-	if found != nil && found.Birth != 0 && isBroken { // a release that notes no birth renews no seal
+	if found != nil && (r.isDisowned || found.Birth != 0 && isBroken) { // a release that notes no birth renews no seal
 		found.Birth = foreignBirth
 	}
 	return found, nil
@@ -80,6 +85,7 @@ func (r *Receipt) reset(flushed record.Receipt) error {
 			}
 		}
 	}
+	r.isDisowned = false
 	// The receipt now shows what a broken seal did, and no power cut may bring that seal back.
 	return errors.Join(r.reseal(), syncPath(filepath.Dir(r.file.Name())))
 }

@@ -13,7 +13,6 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
-	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -258,23 +257,6 @@ func TestABackupThatIsWrittenOverItsFolderIsACopy(t *testing.T) {
 			t.Errorf("once a backup from %s was accepted: %v", when, err)
 		}
 	}
-}
-
-func TestAFolderThatWasMovedDoesNotStartInItsOldPlace(t *testing.T) {
-	latest := wal.Need{Latest: true}
-	old, moved := t.TempDir(), t.TempDir()
-	t.Chdir(old)
-	err := errors.Join(rebooted(t, "data", latest, []byte("a")), os.CopyFS(moved, os.DirFS(old)))
-	t.Chdir(moved)
-	if err := errors.Join(err, os.Remove("receipt"), rebooted(t, "data", latest, []byte("b")), rebooted(t, "data", latest)); err != nil {
-		t.Fatal(err)
-	}
-	t.Chdir(old)
-	var wrong error
-	if rebooted(t, "data", latest) == nil {
-		wrong = errors.New("the original starts without what its copy has flushed")
-	}
-	known.Issue(t, "a-moved-folders-original-still-starts", wrong)
 }
 
 func TestAReceiptOfVersion1HasNoBirth(t *testing.T) {

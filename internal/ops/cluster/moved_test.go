@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/engine/disk/record"
+	"instep/internal/selftest/known"
+)
+
+// stoppedPurse has paid 1.
+func stoppedPurse(t *testing.T) purse {
+	p := newPurse(t)
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	p.reboot()
+	return p
+}
+
+func (p purse) reboot() {
+	must(p.Down(p.t.Context()))
+	noError(p.t, os.RemoveAll(p.WitnessDir()))
+}
+
+// copyTo copies the folder, over whatever is there, and deletes the copy's receipts.
+func (p purse) copyTo(dir string) purse {
+	noError(p.t, exec.Command("cp", "-aT", "--remove-destination", p.Dir, dir).Run())
+	p.Folder = must(Open(dir))
+	p.t.Cleanup(func() { _, _ = p.Down(context.Background()) })
+	noError(p.t, os.Remove(p.Receipt(0)))
+	return p
+}
+
+// payOnce runs the purse for one payment, and reboots.
+func (p purse) payOnce(want string) {
+	p.t.Helper()
+	_, err := Up(p.t.Context(), Options{Dir: p.Dir})
+	noError(p.t, err)
+	p.pay(1, want)
+	p.reboot()
+}
+
+func (p purse) requireRefusal(text string) {
+	p.t.Helper()
+	if _, err := Up(p.t.Context(), Options{Dir: p.Dir}); err == nil || !strings.Contains(err.Error(), text) {
+		p.t.Fatalf("up said: %v", err)
+	}
+}
+
+func TestAFolderThatWasMovedDoesNotStartInItsOldPlace(t *testing.T) {
+	p := stoppedPurse(t)
+	moved := p.copyTo(t.TempDir())
+	moved.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	p.requireRefusal("has since run in " + moved.Dir)
+
+	// It moves back, and the other disk is then not mounted.
+	must(p.Down(t.Context()))
+	noError(t, os.RemoveAll(p.DataDir(0)))
+	moved.copyTo(p.Dir).payOnce("<<3, {0, 1}, FALSE, 3>>")
+	noError(t, os.Rename(p.Dir, filepath.Join(t.TempDir(), "away")))
+	moved.requireRevival(Options{Dir: moved.Dir})
+	isOld := func(s record.Segment) bool { return s.Boot != nil && s.Boot.Copied }
+	if !slices.ContainsFunc(must(record.List(os.DirFS(moved.DataDir(0)))).Segments, isOld) {
+		t.Error("the recording does not say that the folder was old")
+	}
+	moved.reboot()
+	moved.payOnce("<<3, {0, 1}, FALSE, 3>>")
+}
+
+func TestACopyThatTakesNoStepLeavesItsOriginalAlone(t *testing.T) {
+	p := stoppedPurse(t)
+	backup := p.copyTo(t.TempDir())
+	noError(t, os.RemoveAll(backup.DataDir(0)))
+	backup.requireRefusal("--revive")
+	backup.reboot()
+	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
+}
+
+func TestTheOriginalOfATrialStartsWithoutItsNote(t *testing.T) {
+	p := stoppedPurse(t)
+	p.copyTo(t.TempDir()).payOnce("<<2, {0, 1}, FALSE, 2>>")
+	note := filepath.Join(p.Dir, "run", "host-0.1.home")
+	p.requireRefusal(note)
+	noError(t, os.Remove(note))
+	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
+}
+
+func TestAnOriginalThatItsCopyCannotReachDoesNotStart(t *testing.T) {
+	p := stoppedPurse(t)
+	moved, unmounted := p.copyTo(t.TempDir()), filepath.Join(t.TempDir(), "away")
+	noError(t, os.Rename(p.Dir, unmounted))
+	moved.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	noError(t, os.Rename(unmounted, p.Dir))
+	var wrong error
+	if _, err := Up(t.Context(), Options{Dir: p.Dir}); err == nil {
+		p.pay(0, "<<1, {0, 1}, FALSE, 1>>")
+		wrong = errors.New("the original starts without what its copy has confirmed")
+	}
+	known.Issue(t, "a-moved-folders-original-still-starts", wrong)
+}
