@@ -1,6 +1,6 @@
 # A port stayed taken after its listener was closed
 
-**Found by** CI. `TestAnotherClusterOnAnEarlierReleasesPortsIsNotTakenForIt` panicked with `address already in use`, on a port that it had leased and just closed.
+**Found by** CI. A test of `ops/cluster` that listened twice at one port panicked with `address already in use`, on a port that it had leased and just closed.
 
 **Cause.** From its fork to its exec, a child shares every socket of its parent, and parallel tests start children all the time. Beside four goroutines that started children, 669 of 2,000 listens failed after a close of the same port; without them, none did.
 The CI log does not say who held the port, so this is the only cause that could be shown, and not one that was seen there.

@@ -4,10 +4,10 @@
 
 **Cause.** Hosts of earlier releases do not lock their witnesses, so anything that listened at a host's admin address was taken for that host.
 
-**Fix.** The tool asks the listener, with the cluster's id and no credential. A host of another cluster says so, in the previous release as in this one, and is then passed over.
+**Fix.** The tool asks the kernel whether a process [has the host's witness](bug-upgrade-from-a-copy-kills-released-hosts.md), and no longer looks at the ports. Only on a kernel without leases is a listener still taken for the host.
 
-**Not covered.** A listener that does not say so is still taken for the host: a program that is not instep, or another cluster if either has TLS between its hosts. The tool then refuses, and changes nothing.
+**What failed.** The first fix asked the listener for its cluster. That left a program that is not instep, and any cluster with TLS between its hosts.
 
-**Test.** `TestAnotherClusterOnAnEarlierReleasesPortsIsNotTakenForIt` in `ops/cluster`.
+**Test.** `TestAnotherProgramOnAnEarlierReleasesPortsIsNotTakenForIt` in `ops/cluster`, which fails with the first fix.
 
-**Cost.** One request to each such listener, and up to 2 s if it is silent.
+**Cost.** None.

@@ -9,6 +9,7 @@ import (
 
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/machine"
 )
 
@@ -19,10 +20,14 @@ func (f *Folder) runsElsewhere(host int) bool {
 	return !f.Running(host) && wal.WitnessInUse(f.Witness(host))
 }
 
-// runsUnlocked is runsElsewhere for a folder of an earlier release, whose hosts do not lock their witnesses.
-// It sees only that something listens at the host's address.
+// runsUnlocked is runsElsewhere for hosts of 262fd4c and before, which map their witnesses and do not lock them.
+// On a kernel that does not tell who has a file, it sees only that something listens at the host's address.
 func (f *Folder) runsUnlocked(ctx context.Context, host int) bool {
-	if f.Running(host) || !exists(f.Witness(host)) || !exists(f.Binary()) {
+	if f.Running(host) || !exists(f.Witness(host)) {
+		return false
+	} else if isMapped, err := kernel.HasWriter(f.Witness(host)); err == nil {
+		return isMapped
+	} else if !exists(f.Binary()) {
 		return false
 	}
 	conn, err := (&net.Dialer{Timeout: admin.AskTimeout}).DialContext(ctx, "tcp", f.Hosts[host].Admin)
@@ -71,15 +76,8 @@ func (f *Folder) RequireDown(ctx context.Context) error {
 func (f *Folder) firstElsewhere(ctx context.Context, hosts []int) (int, error) {
 	// A host of this folder that is starting or dying may look like that for a moment.
 	const looks, pause = 20, 50 * time.Millisecond
-	foreign := map[int]bool{} // each listener is asked once, since a silent one takes long
-	isForeign := func(host int) bool {
-		if _, asked := foreign[host]; !asked {
-			foreign[host] = f.admin.IsForeign(ctx, host)
-		}
-		return foreign[host]
-	}
 	for look := 1; ; look++ {
-		i := slices.IndexFunc(hosts, func(host int) bool { return f.runsElsewhere(host) || f.runsUnlocked(ctx, host) && !isForeign(host) })
+		i := slices.IndexFunc(hosts, func(host int) bool { return f.runsElsewhere(host) || f.runsUnlocked(ctx, host) })
 		if i < 0 {
 			return -1, nil
 		} else if look == looks {

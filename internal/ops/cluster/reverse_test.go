@@ -3,16 +3,14 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"instep/internal/compile/build"
-	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/kernel"
 	"instep/internal/model/project"
@@ -145,37 +143,27 @@ func TestACopyOfAnEarlierReleasesFolderLeavesItsHostsAlone(t *testing.T) {
 	must(p.Down(t.Context()))
 	age(t, p.Binary(), p.DesignDir())
 	before := p.versions().Installed()
-	// All that shows of such a host is that it listens.
-	live := must(kernel.Listen(p.Hosts[0].Admin))
+	// All that shows of such a host is that it has mapped its witness. It may listen in another network namespace.
+	witness := must(os.OpenFile(p.Witness(0), os.O_RDWR, 0))
+	live := must(syscall.Mmap(int(witness.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
+	noError(t, witness.Close())
+	if p.RequireDown(t.Context()) == nil {
+		t.Error("the host was taken for stopped")
+	}
 	p.change(purseDesign(t, inCents), false, "another copy")
 	if p.versions().Installed() != before {
 		t.Error("the design was changed")
 	}
-	noError(t, live.Close())
+	noError(t, syscall.Munmap(live))
 	p.change(purseDesign(t, inCents), false, "")
 }
 
-func TestAnotherClusterOnAnEarlierReleasesPortsIsNotTakenForIt(t *testing.T) {
+func TestAnotherProgramOnAnEarlierReleasesPortsIsNotTakenForIt(t *testing.T) {
 	p := newPurse(t)
 	must(p.Down(t.Context()))
 	age(t, p.Binary(), p.DesignDir())
-	for id, runs := range map[string]bool{p.ID: true, "another": false} {
-		guard := admin.Guard(&deploy.Cluster{ID: id}, 0, nil, http.NotFoundHandler())
-		server := &httptest.Server{Listener: must(kernel.Listen(p.Hosts[0].Admin)), Config: &http.Server{
-			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.Header.Get("Authorization") != "" {
-					t.Error("the listener was sent the token")
-				}
-				guard.ServeHTTP(w, r)
-			})}}
-		server.Start()
-		for _, err := range []error{p.RequireDown(t.Context()), p.requireOwnHosts(t.Context())} {
-			if (err != nil) != runs {
-				t.Errorf("with a host of cluster %s: %v", id, err)
-			}
-		}
-		server.Close()
-	}
+	other := must(kernel.Listen(p.Hosts[0].Admin))
+	succeed(t, p.RequireDown(t.Context()), p.requireOwnHosts(t.Context()), other.Close())
 }
 
 func TestUpJustAfterAMoveStartsTheHostsAgain(t *testing.T) {

@@ -200,15 +200,6 @@ func (c *Client) status(ctx context.Context, host int, path string) (*Report, er
 	return r, nil
 }
 
-// IsForeign reports whether the process at a host's address says that it belongs to another cluster. It is sent no credential.
-func (c *Client) IsForeign(ctx context.Context, host int) bool {
-	ctx, cancel := withAskTimeout(ctx)
-	defer cancel()
-	_, err := c.challenge(ctx, host)
-	refused, ok := errors.AsType[*Refusal](err)
-	return ok && refused.Status == http.StatusMisdirectedRequest
-}
-
 // Exchange offers a roster to a host, which keeps it if it is newer. The answer is the one that the host then has.
 func (c *Client) Exchange(ctx context.Context, host int, offer deploy.Roster) (held deploy.Roster, err error) {
 	err = c.call(ctx, host, RosterPath, offer, &held)

@@ -58,6 +58,28 @@ func ByteIsTakenAt(path string, offset int64) bool {
 	return ByteIsTaken(f, offset)
 }
 
+// HasWriter reports whether any process has a file open or mapped for writing. The kernel gives a read lease only if none has.
+// It is an error if it gives no leases at all.
+func HasWriter(path string) (bool, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = f.Close() }()
+	lease := func(kind int) error {
+		return call("lease", f, func(fd int) error {
+			_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, kind)
+			return err
+		})
+	}
+	if err := lease(unix.F_RDLCK); errors.Is(err, unix.EAGAIN) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	return false, lease(unix.F_UNLCK)
+}
+
 // Release closes a file. Its locks and marks end at once, even if a child that is being started shares it.
 func Release(f *os.File) error {
 	_ = unix.Flock(int(f.Fd()), unix.LOCK_UN) // closing does the same, only later
