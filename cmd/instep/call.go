@@ -43,6 +43,14 @@ func (c *callCmd) Run(ctx context.Context, out *Output) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
+	err = c.call(ctx, cluster, cluster.Password, out)
+	if errors.Is(err, jsonport.ErrPassword) && cluster.LastPassword != "" {
+		return c.call(ctx, cluster, cluster.LastPassword, out) // the node's machine has missed a rotation
+	}
+	return err
+}
+
+func (c *callCmd) call(ctx context.Context, cluster *deploy.Cluster, password string, out *Output) error {
 	conn, err := cluster.DialClient(ctx, cluster.Nodes[c.Node].ClientAddr(c.Nth))
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return fmt.Errorf("nothing listens at %s: node %d is down, or its design has no port\n    hint: \"instep status\" tells which, and %s says why a node stopped",
@@ -53,7 +61,7 @@ func (c *callCmd) Run(ctx context.Context, out *Output) error {
 	defer func() { _ = conn.Close() }()
 	context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
 	result := called{Result: "ok"}
-	err = jsonport.NewClient(conn, cluster.Password).Call(json.RawMessage(c.Request), &result.Reply)
+	err = jsonport.NewClient(conn, password).Call(json.RawMessage(c.Request), &result.Reply)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return errors.Join(out.Result(notice{"incomplete", "No reply came. The request may still take effect, if this node reads the port."}), Incomplete)
 	} else if err != nil {

@@ -6,6 +6,9 @@ import (
 	"net"
 )
 
+// ErrPassword is a Port's answer to a wrong password. It has then taken no request.
+var ErrPassword = errors.New("the first line must be the password, as a JSON string")
+
 // Client is the other end of a Port, with one request open at a time.
 type Client struct {
 	net.Conn
@@ -39,7 +42,9 @@ func (c *Client) Call(request, reply any) error {
 		if err := c.in.Decode(&a); err != nil {
 			return err
 		}
-		if a.Error != "" {
+		if a.Error == ErrPassword.Error() {
+			return ErrPassword
+		} else if a.Error != "" {
 			return errors.New(a.Error)
 		}
 		if a.Line == c.line {

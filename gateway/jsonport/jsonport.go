@@ -356,7 +356,7 @@ func (c *conn) take(line []byte) {
 	c.line++
 	if !c.known {
 		if password, ok := unescape(line); !ok || !p.accepts(string(password)) {
-			c.refuse(c.line, "the first line must be the password, as a JSON string")
+			c.refuse(c.line, ErrPassword.Error())
 			return
 		}
 		c.known = true

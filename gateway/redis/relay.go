@@ -15,6 +15,7 @@ type relay struct {
 	stream netio.Conn
 	owed   []relayedRequest
 	since  time.Duration // when the wait for the first of those began
+	logins int           // how many of its passwords have not been refused
 }
 
 // relayedRequest is a place in a connection's ring. The relay's own AUTH has no connection.
@@ -31,7 +32,9 @@ func (r *Router) relayTo(node int) *relay {
 	y := &relay{router: r, node: node}
 	r.relays[node] = y
 	y.stream = r.net.Dial(r.cluster.Nodes[node].ClientAddr(r.Port), y)
-	if password := r.cluster.Password; password != "" {
+	// One of the two machines may have missed a rotation, or its end. A refusal does not undo a login.
+	for _, password := range r.cluster.Logins() {
+		y.logins++
 		y.send(relayedRequest{}, [][]byte{[]byte("AUTH"), []byte(password)})
 	}
 	return y
@@ -73,11 +76,17 @@ func (y *relay) Received(p []byte) (used int) {
 		}
 		// A redirect bars the relay's connection too.
 		isRedirect := bytes.HasPrefix(p[used:], []byte("-MOVED ")) || bytes.HasPrefix(p[used:], []byte("-ASK "))
-		if o != complete || len(y.owed) == 0 || isRedirect || y.owed[0].conn == nil && p[used] == '-' {
+		if o != complete || len(y.owed) == 0 || isRedirect {
 			y.close(errInterrupted)
 			return len(p)
 		}
 		q := y.owed[0]
+		if q.conn == nil && p[used] == '-' {
+			if y.logins--; y.logins == 0 {
+				y.close(errInterrupted)
+				return len(p)
+			}
+		}
 		y.owed = y.owed[1:]
 		y.since = y.router.net.Now()
 		out := y.router.encoder(false)

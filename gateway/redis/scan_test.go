@@ -283,3 +283,21 @@ func TestPatternsOfManyItems(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayLogsInWithEitherPasswordOfARotation(t *testing.T) {
+	const ok, wrong = "+OK\r\n", "-" + errWrongPass + "\r\n"
+	for logins, want := range map[string]string{
+		wrong + ok:    pageReply(hostCursor(1, 0)), // the other machine has missed the rotation
+		ok + wrong:    pageReply(hostCursor(1, 0)), // this one has missed its end
+		wrong + wrong: "-" + errInterrupted + "\r\n",
+	} {
+		h := newHostRig()
+		h.router.cluster.Password, h.router.cluster.LastPassword = "new", "last"
+		h.lead(0, false)
+		h.send("scan 0\n")
+		leader := h.dialled[otherOfB]
+		leader.expect(t, resp("AUTH", "new")+resp("AUTH", "last")+resp("scan", "0"))
+		leader.send(logins + pageReply(0))
+		h.expect(t, want)
+	}
+}
