@@ -8,4 +8,4 @@
 
 **Test.** `TestACopyOfTheFolderSeesTheHostsAndLeavesThemAlone` in `ops/cluster`.
 
-**Cost.** None. A copy that another user owns, or that sees another `/dev/shm`, still finds no hosts.
+**Cost.** None. A copy that another user owns, or that sees another `/dev/shm`, still finds no hosts. That is right: nothing shows it that the listener is its cluster's host, so it must not send the token. Run the tools in the cluster's own folder, with `sudo`.

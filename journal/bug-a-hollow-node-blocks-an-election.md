@@ -10,4 +10,5 @@ Found by a long search of `trust.cfg`, and then shown on real nodes: `trust` tim
 
 **Dropped.** Doing so only across eras, which the argument does not need.
 
-**Left.** If every node that is left is hollow, none can run. They hold no data, so empty a disk.
+**Left open.** If every node that is left is hollow, none can run, and `trust` times out. They hold no data, so empty a disk.
+`TestAGroupWhoseNodesAreAllHollowCanBeOpened` shows both on real nodes, and is expected to fail. A fix would change the design, and was not tried.

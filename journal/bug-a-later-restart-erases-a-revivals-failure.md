@@ -23,4 +23,4 @@ The marks grow by about 130 bytes for each boot of a node that keeps nothing.
 `TestWhatFollowsADoubtCannotEraseIt` and `TestTheMarksKeepWhereARunBegan`. They replace two tests of the old counters.
 
 **What is left.** A kill of all still erased the failure, until [a later fix](bug-a-kill-of-all-erases-a-revivals-failure.md).
-A checker that restarts during a doubt keeps the gap until `verify --replay`.
+A checker that restarts during a doubt keeps the gap until `verify --replay`. That is the right verdict for cuts which it has not judged: it is neither a pass nor a failure, and the replay judges them.

@@ -9,4 +9,5 @@ A reply held `[k \in 1..2 |-> cnt[k - 1]]`, and an edit changed `cnt[1]` alone. 
 
 **Test.** `TestAnEditOfOneCounterNeedNotChangeTheOthers`.
 
-**What is left.** A body that computes on each item, as `2 * cnt[k]` does, must still differ for each key, or be waived.
+**What is left.** A body that computes on each item, as `2 * cnt[k]` does, must still differ for each key, or be waived. That is **open**, and `TestAnEditOfOneCounterPassesAStepThatComputesOnEach` is expected to fail.
+Excusing such items was not tried, since a mistake there would pass an unsafe edit.

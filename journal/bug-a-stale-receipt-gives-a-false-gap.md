@@ -21,7 +21,7 @@ Both have a log that only 262fd4c wrote, and a receipt for another. Only the ord
 In the real loss the check has yet to leave the receipt's log, or has not seen its last flush, so the gap stays.
 
 The case passes on the real programs, running and stopped. The clean restart is still listed as a lost tail.
-The host itself still cannot tell, so one whose design needs its latest disk refuses that one start until `--revive`.
+The host itself still cannot tell, so one whose design needs its latest disk refuses that one start until `--revive`. That is right: its files are those of the real loss, which `TestADiskFromBeforeReceiptsIsRefuted` has, and only the operator knows which it is.
 
 **Tests.** `TestAReceiptOfAnEarlierLogIsAGapOnlyIfItsBlockWasNotChecked` in `trace/verify`, which fails without the rule. In `wal`, `TestADiskFromBeforeReceiptsIsRefuted` has the real loss.
 The known issue's test asked the host for the decision. It is now `TestABootNamesTheLogOfAReceiptThatIsNotItsOwn`.

@@ -7,7 +7,7 @@
 **Cause.** [One dispatch for each step](bug-sends-of-one-step-arrive-apart.md) had moved to the step's end, and a step's digest has the order of its edits. A removal from a mailbox with `to` was also [dispatched](bug-an-unrecognised-send-stays-at-home.md) now.
 
 **Fix.** The dispatch follows the last statement that needs it, which in PlusCal proper is where it was. A plain removal is not dispatched. The release's recordings of 17 plain designs then passed.
-A recording of a step that the release compiled wrongly still fails, even if no harm came of it. The old transformation was not kept for those.
+A recording of a step that the release compiled wrongly still fails, even if no harm came of it. That is right: the binary did not take the design's step, which is what `verify` is to find. The old transformation was not kept for those.
 
 **Test.** `TestAPlainRecordingOfTheReleaseStillPasses` in `e2e`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestAFollowerThatStartsAgainGoesOnWithTheMacros`.
 
-**Cost.** Larger marks for such designs. A restart while reads wait for a silent host is still a gap.
+**Cost.** Larger marks for such designs. A restart while reads wait for a silent host is still a gap. That is the right verdict, since those reads were not judged, and a whole replay closes it.

@@ -15,6 +15,7 @@ import (
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/selftest/known"
 	"instep/internal/selftest/porttest"
 	"instep/runtime/declare"
 )
@@ -257,4 +258,26 @@ func TestANodeThatWasRelievedAndNotReplacedLeadsAgain(t *testing.T) {
 		return nodes[0].Serving && time.Since(since) > time.Second
 	})
 	expect(t, connect(t, f), "get a", "1")
+}
+
+func TestADeadReplacementOfWhichNoPeerHasANoteIsNotSaidToBeFenced(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.stop(2)
+	moves := map[string]string{"m2": loopback()}
+	must(f.Replace(t.Context(), moves))
+	f.folders[2] = folder(t, *must(Open(f.Dir)).Cluster)
+	f.start(2)
+	eventually(t, "the new machine was met", func() bool { return f.Status(t.Context()).reports[0].Met[2] == 2 })
+	f.stop(2, 0, 1)
+	for m := range 2 {
+		// A kill in the second of the meeting leaves no note, and neither does an earlier release.
+		succeed(t, os.RemoveAll(filepath.Join(f.folders[m].Dir, "run", "met-2-2")))
+		f.start(m)
+	}
+	var wrong error
+	if r, err := f.Replace(t.Context(), moves); err == nil && r.Fenced {
+		wrong = fmt.Errorf("replace said: %v", r)
+	}
+	known.Issue(t, "a-dead-replacements-address-is-said-to-be-fenced", wrong)
 }

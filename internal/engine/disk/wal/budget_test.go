@@ -5,49 +5,64 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/sim"
+	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
-// Nodes take turns to keep all that they log, until the log is Full. Then they only log, as a store that refuses writes does.
 func TestManyGrowingNodesAreToldBeforeTheDiskIsFull(t *testing.T) {
-	const size, write = 16 << 20, 8 << 10
 	for _, nodes := range []int{1, 10, 40} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
-			world := sim.NewWorld(1)
-			disk := world.NewDisk()
-			disk.Size = size
-			l, _, err := wal.Open(wal.Config{
-				Disk: disk.Mount(), Identity: record.Identity{Nodes: make([]record.NodeID, nodes)},
-				Schema: new(schema.Schema), Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: world.Rand.Uint64,
-			}, new(counting))
-			if err != nil {
+			if err := grow(t, 16<<20, nodes, new(schema.Schema)); err != nil {
 				t.Fatal(err)
-			}
-			states, kept := make([]int, nodes), 0
-			for turn := range 2 * size / write {
-				slot := turn % nodes
-				if !l.Full() {
-					states[slot] += write
-					kept += write
-				}
-				l.Tick(time.Duration(turn) * time.Millisecond)
-				l.Begin(0)
-				l.Add(slot, make([]byte, write))
-				if err := errors.Join(l.End(), l.Flush(), saveDue(l, states)); err != nil {
-					t.Fatalf("with %d bytes of state, and %d on the disk: %v", kept, disk.Used(), err)
-				}
-			}
-			if !l.Full() || kept < size/4 {
-				t.Errorf("full: %v, with %d bytes of state", l.Full(), kept)
 			}
 		})
 	}
+}
+
+func TestNodesWhoseSchemasTakeHalfOfTheDiskAreToldBeforeItIsFull(t *testing.T) {
+	wrong := grow(t, 64<<20, 1000, &schema.Schema{Design: strings.Repeat("x", 32<<10)})
+	known.Issue(t, "the-store-fills-its-own-disk-for-good", wrong)
+}
+
+// grow has nodes take turns to keep all that they log, until the log is Full. Then they only log, as a store that refuses writes does.
+// It gives the error with which the log stops, if it does.
+func grow(t *testing.T, size, nodes int, design *schema.Schema) error {
+	const write = 8 << 10
+	world := sim.NewWorld(1)
+	disk := world.NewDisk()
+	disk.Size = size
+	l, _, err := wal.Open(wal.Config{
+		Disk: disk.Mount(), Identity: record.Identity{Nodes: make([]record.NodeID, nodes)},
+		Schema: design, Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: world.Rand.Uint64,
+	}, new(counting))
+	if err != nil {
+		t.Fatal(err)
+	}
+	states, kept := make([]int, nodes), 0
+	for turn := range 2 * size / write {
+		slot := turn % nodes
+		if !l.Full() {
+			states[slot] += write
+			kept += write
+		}
+		l.Tick(time.Duration(turn) * time.Millisecond)
+		l.Begin(0)
+		l.Add(slot, make([]byte, write))
+		if err := errors.Join(l.End(), l.Flush(), saveDue(l, states)); err != nil {
+			return fmt.Errorf("with %d bytes of state, and %d on the disk: %w", kept, disk.Used(), err)
+		}
+	}
+	if !l.Full() || kept+nodes*len(design.Design) < size/4 {
+		t.Errorf("full: %v, with %d bytes of state", l.Full(), kept)
+	}
+	return nil
 }
 
 // saveDue ends the log's jobs, and writes the checkpoint that is due, if one is. The states have these sizes.
