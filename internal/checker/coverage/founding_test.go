@@ -1,7 +1,6 @@
 package coverage_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 
 	"instep/internal/checker/check"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 const twoBoots = `---- MODULE M ----
@@ -29,6 +27,10 @@ SomeBlank == LeftBlank \/ RightBlank
 Shallow == TLCGet("level") < 9
 Brief == TLCGet("duration") < 999
 LeftNew == Spec /\ LeftBlank
+Guarded == Init /\ [][SomeBlank /\ Next]_vars
+Early == TLCGet("level") < 2 \/ SomeBlank
+Founded == Spec /\ ~SomeBlank
+AfterAFault == FaultsSoFar' > 0
 RightNew == Spec /\ RightBlank
 ====`
 
@@ -84,17 +86,23 @@ func foundings(t *testing.T, files map[string]string) (names []string, err error
 }
 
 func TestAFoundedStartMustTakeAStep(t *testing.T) {
-	got, err := foundings(t, map[string]string{
-		"M.tla":          twoBoots,
-		"c.cfg":          "ACTION_CONSTRAINT SomeBlank\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
-		project.FileName: "[[check]]\nconfig = \"c.cfg\"\n",
-	})
-	if err != nil {
-		t.Fatal(err)
+	const both, crash = "founding of left, founding of right", "SPECIFICATION Founded CONSTANT MaxCrashes = 1 "
+	for config, want := range map[string]string{
+		"ACTION_CONSTRAINT SomeBlank":           both,
+		"SPECIFICATION Guarded":                 both,
+		"CONSTRAINT Early":                      both,
+		crash + "ACTION_CONSTRAINT AfterAFault": both,
+		crash + "ACTION_CONSTRAINT Safe":        "",
+		crash + "ACTION_CONSTRAINT SomeBlank":   both,
+		crash + "CONSTRAINT Shallow":            "",
+	} {
+		got, err := foundings(t, map[string]string{
+			"M.tla":          twoBoots,
+			"c.cfg":          config + "\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
+			project.FileName: "[[check]]\nconfig = \"c.cfg\"\n",
+		})
+		if err != nil || strings.Join(got, ", ") != want {
+			t.Errorf("with %s the holes are %q, and not %q: %v", config, got, want, err)
+		}
 	}
-	var wrong error
-	if len(got) == 0 {
-		wrong = errors.New("the gate finds no hole")
-	}
-	known.Issue(t, "a-founded-start-that-takes-no-step", wrong)
 }

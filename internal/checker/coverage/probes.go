@@ -24,7 +24,6 @@ type Probes struct {
 	constant    map[event]bool // what happens with no probe
 	faults      []event
 	promises    promise.Model
-	starts      []start
 }
 
 // event is something that a check may do. One of its fields is set.
@@ -36,6 +35,7 @@ type event struct {
 	rounds  diag.Pos // of a for that went round twice
 	empty   diag.Pos // of a `with` that had nothing to choose
 	restart string   // the first process of the node
+	founded string   // a process and its boot, which it had as in a new cluster
 	broken  string   // the port on which a connection broke
 	fault   string   // the name of a fault that the configuration allows
 }
@@ -67,7 +67,6 @@ func (p *Probes) enter(b compiled.Branch, _ bool) (bool, *ir.Expr) {
 func ProbeBranches(d *ir.Design, settings project.Settings, config string) *Probes {
 	p := &Probes{config: filepath.Base(config), constant: map[event]bool{}, liveness: d.Model.ChecksLiveness()}
 	p.promises = promise.OfModel(d, settings)
-	p.starts = startsOf(d)
 	for _, property := range slices.Concat(d.Model.Invariants, d.Model.Properties) {
 		p.hasProperty = p.hasProperty || !eval.New(d).IsConstant(property.Expr)
 	}
@@ -85,6 +84,7 @@ func ProbeBranches(d *ir.Design, settings project.Settings, config string) *Prob
 			}
 		},
 	}.Rewrite(d, settings)
+	p.probeFoundings(d, settings)
 	return p
 }
 

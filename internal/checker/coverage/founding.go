@@ -1,0 +1,177 @@
+package coverage
+
+import (
+	"fmt"
+	"slices"
+
+	"instep/internal/checker/compiled"
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/fault"
+	"instep/internal/model/layout"
+	"instep/internal/model/project"
+)
+
+// This file requires that some check goes on from the start of a new cluster, in which all boots are founded at once.
+
+// findFoundings notes the boots of the nodes that no check has started so.
+func (f *finder) findFoundings(placed *layout.Layout, checks []Evidence) {
+	for _, role := range placed.Roles {
+		for _, v := range standardBoots(role.Processes) {
+			isRead := slices.ContainsFunc(role.Processes, func(p *ir.Process) bool { return readsBoot(p, v) })
+			wentOn := func(p *ir.Process) bool { return readsBoot(p, v) == isRead && f.happened[foundedEvent(p, v)] }
+			if !slices.ContainsFunc(role.Processes, wentOn) {
+				f.add(v.Pos, "founding of "+v.Name,
+					fmt.Sprintf(`the nodes of a new cluster all read "founded" from %s and from any other boot, but no check started so and went on`, v.Short),
+					fmt.Sprintf("let each boot start as Boots(ids) in %s, and let its specification and its constraints allow a step that reads it", f.config(checks)))
+			}
+		}
+	}
+}
+
+func foundedEvent(p *ir.Process, boot *ir.Var) event { return event{founded: p.Name + " " + boot.Name} }
+
+// probeFoundings notes that the nodes of d start founded, if they can. If the search may go on only from other starts,
+// or only after a fault, it puts a probe behind each read of a boot instead.
+func (p *Probes) probeFoundings(d *ir.Design, settings project.Settings) {
+	processes := compiled.Processes(d, settings)
+	boots := standardBoots(processes)
+	founded, hasOthers := foundedStart(d, boots)
+	if founded == nil {
+		return
+	}
+	cutoffs := cutoffsOf(d.Model)
+	mayAvoid := slices.ContainsFunc(cutoffs, func(e *ir.Expr) bool { return hasOthers || seesFaults(e, boots) })
+	isNew := &ir.Expr{Op: ir.OpAnd}
+	for i, v := range boots {
+		isNew.Args = append(isNew.Args, testFounded(&ir.Expr{Op: ir.OpVar, Pos: v.Pos, Var: v}, founded[i]))
+	}
+	for _, process := range processes {
+		for _, v := range standardBoots([]*ir.Process{process}) {
+			if mayAvoid && readsBoot(process, v) {
+				p.probeReads(process, v, isNew)
+			} else {
+				p.constant[foundedEvent(process, v)] = true
+			}
+		}
+	}
+}
+
+// probeReads adds a probe that is hit once a step is taken in which the process read the boot while isNew held.
+func (p *Probes) probeReads(process *ir.Process, boot *ir.Var, isNew *ir.Expr) {
+	probe := &ir.Expr{Op: ir.OpImplies, Pos: boot.Pos, Args: []*ir.Expr{isNew, p.probe(ir.OpPathProbe, foundedEvent(process, boot))}}
+	for _, step := range process.Steps {
+		step.Body = ir.Rewrite(step.Body, func(s ir.Stmt) []ir.Stmt {
+			if isReadOf(s, boot) {
+				return []ir.Stmt{s, compiled.ProbeStmt(probe)}
+			}
+			return []ir.Stmt{s}
+		})
+	}
+}
+
+func readsBoot(p *ir.Process, boot *ir.Var) (reads bool) {
+	for _, step := range p.Steps {
+		ir.WalkStmts(step.Body, func(s ir.Stmt) { reads = reads || isReadOf(s, boot) })
+	}
+	return reads
+}
+
+func isReadOf(s ir.Stmt, v *ir.Var) bool {
+	read, ok := s.(*ir.Read)
+	return ok && read.View.Var == v
+}
+
+// cutoffsOf lists the formulas by which a configuration can leave out steps of the design.
+func cutoffsOf(m ir.Model) (all []*ir.Expr) {
+	for _, c := range slices.Concat(m.Constraints, m.ActionConstraints) {
+		all = append(all, c.Expr)
+	}
+	if m.Next != nil && m.Next.Op != ir.OpNext {
+		all = append(all, m.Next)
+	}
+	return all
+}
+
+// seesFaults reports whether e reads the number of faults, or a boot other than as one of `vars`.
+func seesFaults(e *ir.Expr, boots []*ir.Var) bool {
+	inTuple := map[*ir.Expr]bool{}
+	return ir.Reaches(e, func(e *ir.Expr) bool {
+		if e.Op == ir.OpTuple {
+			for _, item := range e.Args {
+				inTuple[item] = true
+			}
+		}
+		return slices.Contains(boots, e.Var) && !inTuple[e] || e.Op == ir.OpCall && fault.IsSupplied(e.Def)
+	})
+}
+
+// foundedStart gives the values of the boots in an initial state within the constraints in which all are founded, or nil.
+// hasOthers says that one of them is not founded in another initial state.
+func foundedStart(d *ir.Design, boots []*ir.Var) (founded []value.Value, hasOthers bool) {
+	if len(boots) == 0 || d.Model.Init == nil {
+		return nil, false
+	}
+	machine := eval.New(d).Machine()
+	machine.Level = 1
+	var constraints []*eval.Formula
+	for _, c := range d.Model.Constraints {
+		constraints = append(constraints, machine.Formula(eval.Term{Expr: c.Expr}))
+	}
+	// An initial predicate that cannot be evaluated shows no founding.
+	_ = machine.Init(func(state eval.State) bool {
+		// The check passes, so an error comes only of a constraint that asks about the search, as for its duration.
+		if slices.ContainsFunc(constraints, func(c *eval.Formula) bool {
+			holds, err := c.Holds(state, nil)
+			return err == nil && !holds
+		}) {
+			return true
+		}
+		if slices.ContainsFunc(boots, func(v *ir.Var) bool { return !isFounded(state[v.Index]) }) {
+			hasOthers = true
+		} else if founded == nil {
+			for _, v := range boots {
+				founded = append(founded, value.Keep(state[v.Index]))
+			}
+		}
+		return founded == nil || !hasOthers
+	})
+	return founded, hasOthers
+}
+
+// isFounded reports whether a boot, or each of its ends, is that of a new cluster.
+func isFounded(boot value.Value) bool {
+	return isFoundedEnd(boot) || boot.IsFunc() && !slices.ContainsFunc(boot.Items(), func(end value.Value) bool { return !isFoundedEnd(end) })
+}
+
+func isFoundedEnd(end value.Value) bool {
+	return end.IsRecord() && value.Equal(end.Field("state"), value.String("founded"))
+}
+
+// testFounded is isFounded as a formula about boot, which has the form of the founded value like.
+func testFounded(boot *ir.Expr, like value.Value) *ir.Expr {
+	apply := func(op ir.Op, args ...*ir.Expr) *ir.Expr { return &ir.Expr{Op: op, Pos: boot.Pos, Args: args} }
+	testEnd := func(end *ir.Expr) *ir.Expr {
+		return apply(ir.OpEq, apply(ir.OpApply, end, &ir.Expr{Op: ir.OpString, Str: "state"}), &ir.Expr{Op: ir.OpString, Str: "founded"})
+	}
+	if isFoundedEnd(like) {
+		return testEnd(boot)
+	}
+	id := &ir.Bound{Name: "id"}
+	all := apply(ir.OpForall, testEnd(apply(ir.OpApply, boot, &ir.Expr{Op: ir.OpBound, Pos: boot.Pos, Bound: id})))
+	all.Binders = []ir.Binder{{Names: []*ir.Bound{id}, Set: apply(ir.OpDomain, boot)}}
+	return all
+}
+
+// standardBoots lists the variables that some of the processes map via Boot. That of a plain process is the tool's own.
+func standardBoots(processes []*ir.Process) (all []*ir.Var) {
+	for _, p := range processes {
+		for _, v := range p.Views {
+			if !p.Placed && v.Standard && layout.View(v.Macro) == layout.Boot && !slices.Contains(all, v.Var) {
+				all = append(all, v.Var)
+			}
+		}
+	}
+	return all
+}
