@@ -136,7 +136,7 @@ func (f influence) under(key string) influence {
 func (f influence) at(key string) influence {
 	return f.renamed(func(part string) (string, bool) {
 		first, inner, _ := strings.Cut(part, ".")
-		return inner, part == "" || first == key || first == anyKey || key == anyKey && first != fieldNames
+		return inner, part == "" || first == key || first == anyKey || key == anyKey && first != fieldNames || spans(first, key)
 	})
 }
 
@@ -192,6 +192,15 @@ func (f influence) flowing() *big.Int {
 	return all
 }
 
+// choices gives the edits that pick any part.
+func (f influence) choices() *big.Int {
+	all := noEdits
+	for _, m := range f {
+		all = union(all, m[asChoice])
+	}
+	return all
+}
+
 func (f influence) size() (size int) {
 	for _, m := range f {
 		for _, set := range m {
@@ -242,6 +251,8 @@ var carriers = map[ir.Op][]carrier{
 	ir.OpMerge: {influence.itself, influence.itself}, ir.OpRemove: {influence.itself}, ir.OpRemoveAll: {influence.itself},
 	ir.OpAppend: {influence.shifted, influence.collected}, ir.OpConcat: {influence.shifted, influence.shifted},
 	ir.OpTail: {influence.shifted}, ir.OpSubSeq: {influence.shifted}, ir.OpInOrder: {influence.itself},
+	// These are one to one, so a converted value differs just where a copy would.
+	ir.OpFromInt: {influence.itself}, ir.OpToInt: {influence.itself},
 	ir.OpHead: {func(f influence) influence { return f.at(atPosition + "1") }},
 	ir.OpLen:  {influence.outline}, ir.OpDomain: {influence.outline},
 	ir.OpLogAppend: {influence.itself, chained(influence.collected, influence.logged)},
@@ -299,10 +310,8 @@ func (t *tracer) of(e *ir.Expr) influence {
 	}
 	for i, operand := range given {
 		switch {
-		case e.Op == ir.OpRecord:
-			f = f.and(operand.under(e.Names[i]))
-		case e.Op == ir.OpTuple:
-			f = f.and(operand.under(fmt.Sprint(atPosition, i+1)))
+		case e.Op == ir.OpRecord || e.Op == ir.OpTuple:
+			f = f.and(operand.under(keyOfPart(e, i)))
 		case e.Op == ir.OpSet:
 			f = f.and(operand.collected())
 		case i < len(carriers[e.Op]):
@@ -413,12 +422,8 @@ func choiceAmong(e *ir.Expr, edits *big.Int) influence {
 	}
 	var f influence
 	for i, part := range first.Args {
-		key := fmt.Sprint(atPosition, i+1)
-		if first.Op == ir.OpRecord {
-			key = first.Names[i]
-		}
 		if slices.ContainsFunc(arms, func(arm *ir.Expr) bool { return !isSameCopy(arm.Args[i], part) }) {
-			f = f.and(all.under(key))
+			f = f.and(all.under(keyOfPart(first, i)))
 		}
 	}
 	return f
@@ -472,14 +477,19 @@ func (t *tracer) call(e *ir.Expr) influence {
 
 // onBody follows what e calls or passes, with some influences on its parameters. calls is the way to e.
 func (t *tracer) onBody(e *ir.Expr, calls route, given []influence) influence {
+	defer t.enter(e, calls, given)()
+	return t.of(e.Def.Body)
+}
+
+// enter goes into the body of what e calls or passes, until the result is called.
+func (t *tracer) enter(e *ir.Expr, calls route, given []influence) (leave func()) {
 	for i, param := range e.Def.Params {
 		t.names[param] = given[i]
 	}
 	outer, isInLibrary := t.route, t.isInLibrary
-	defer func() { t.route, t.isInLibrary = outer, isInLibrary }()
 	t.isInLibrary = isInLibrary || e.Def.Native != 0
 	t.route = t.goInto(calls, keyAt(calls, e))
-	return t.of(e.Def.Body)
+	return func() { t.route, t.isInLibrary = outer, isInLibrary }
 }
 
 // operator follows an operator that is passed, for the stations in it.

@@ -183,7 +183,7 @@ func (w *witness) weighResults(c comparison, results, others []result) {
 
 func (w *witness) weighLeaf(c comparison, r result, others []result, l leaf) {
 	e := w.edits[c.number]
-	from, deployed := l.origin(), w.verdicts.numbers[e]
+	from, deployed := l.origin(withoutEdit), w.verdicts.numbers[e]
 	if from.isFixed || c.isByData && l.kind != aValue || union(l.decides, from.picks).Bit(deployed) == 0 {
 		return
 	}
@@ -193,7 +193,7 @@ func (w *witness) weighLeaf(c comparison, r result, others []result, l leaf) {
 	}
 	isOwed := false
 	for _, o := range others {
-		isEqual, hasSource := o.has(l, c.self) == r.has(l, c.self), o.hasSourceOf(l, deployed)
+		isEqual, hasSource := o.has(l, c.self) == r.has(l, c.self), o.hasSourceOf(l, deployed, c.basis)
 		if isEqual && hasSource {
 			return
 		}
@@ -264,13 +264,13 @@ func (w *witness) claimOf(c comparison, l leaf, others []result) claim {
 }
 
 // hasSourceOf reports whether r writes to the place of a leaf from that leaf's source, whatever an edit does.
-func (r result) hasSourceOf(l leaf, deployed int) bool {
-	from := l.origin()
+func (r result) hasSourceOf(l leaf, deployed int, on basis) bool {
+	from := l.origin(on)
 	return slices.ContainsFunc(r.writes, func(twin write) bool {
 		if !twin.isBeside(l.write) || l.kind != theKeys && (twin.manner != l.manner || twin.offset != l.offset) {
 			return false
 		}
-		its := l.in(twin).origin()
+		its := l.in(twin).origin(on)
 		return its.digest == from.digest && union(its.picks, from.picks).Bit(deployed) == 0
 	})
 }
@@ -283,7 +283,7 @@ func (w *witness) mayHaveElsewhere(c comparison, o, r result, l leaf) bool {
 		isNear := one.variable == l.variable || !c.isByData && !one.isSent && !l.isSent
 		return isNear && slices.ContainsFunc(w.leavesOf(one), func(other leaf) bool {
 			return other.kind == aValue && alike(other.held, l.held) &&
-				(r.has(other, c.self) != o.has(other, c.self) || !r.hasSourceOf(other, deployed))
+				(r.has(other, c.self) != o.has(other, c.self) || !r.hasSourceOf(other, deployed, c.basis))
 		})
 	})
 }

@@ -167,3 +167,16 @@ func TestALeafWithOneSourceInBothVersionsNeedNotDiffer(t *testing.T) {
 		})
 	}
 }
+
+// Where the guard holds, both versions store the same, from a table that the guard has shaped.
+func TestAStatementMayGainAGuard(t *testing.T) {
+	t.Parallel()
+	const deposit = "table := (b.key :> Get(table, b.key) + b.n) @@ table;"
+	both := []string{
+		"INVARIANT RepliesAreDue", "", "100 * table[b.key]", "100 * Get(table, b.key)",
+		`O("balance", "a", 0, <<>>)`, `O("balance", "a", 0, <<>>), O("deposit", "a", -1, <<>>), O("deposit", "b", 1, <<>>), O("deposit", "b", -1, <<>>)`,
+	}
+	old := versionOf(t, "testdata/pages", "", both...)
+	next := versionOf(t, "testdata/pages", "", append(both, deposit, "if (b.n > 0) { "+deposit+" };")...)
+	requireVerdict(t, old, next, explore.OK, "")
+}

@@ -33,15 +33,20 @@ func (l leaf) in(other write) leaf {
 	return l
 }
 
-func (l leaf) origin() origin {
-	digest := uint64(l.kind)
+// origin says where a leaf comes from. The old version's step starts from the same state, so for it only this step counts.
+func (l leaf) origin(on basis) origin {
+	from := l.provenance
+	if on == oldStep {
+		from = *l.inStep
+	}
+	digest := hashOf("", uint64(l.kind), uint64(on))
 	for _, key := range l.path {
 		if digest = hashOf("", digest); !key.IsNone() {
 			digest += key.Digest()
 		}
 	}
 	if _, isKnown := l.origins[digest]; !isKnown {
-		l.origins[digest] = l.originAt(l.path, l.kind)
+		l.origins[digest] = from.originAt(l.path, l.kind)
 	}
 	return l.origins[digest]
 }

@@ -19,7 +19,7 @@ import (
 type tracer struct {
 	*merger
 	names    map[*ir.Bound]influence
-	kept     map[*ir.Var]influence // from one step to another
+	kept     map[*ir.Var]influence // from one step to another; nil if each is followed by itself
 	held     map[*ir.Var]influence // within this one
 	causes   []cause
 	yields   *ir.Bound // the name that the Read around this statement binds
@@ -40,6 +40,8 @@ type tracer struct {
 
 	sourcing *prover // gives the forms of the sources, in the last pass
 	sources  map[writer]provenance
+	keying   *prover                 // knows only the keys that byKeys is trying, and so nothing that another round changes
+	finer    map[*ir.Bound]influence // as byKeys gives it
 
 	at       *ir.Step
 	arrivals map[*ir.Step]*big.Int // the edits that decide whether a process comes to a step
@@ -84,6 +86,8 @@ func (m *merger) claims(sent []*ir.Var) *verdicts {
 	}
 	t.sourcing, t.sources = new(*m.prover), map[writer]provenance{}
 	t.sourcing.side, t.sourcing.bound, t.sourcing.calls = 1, map[*ir.Bound]*form{}, map[callKey]*form{}
+	t.keying, t.finer = new(*t.sourcing), map[*ir.Bound]influence{}
+	t.keying.bound, t.keying.store = map[*ir.Bound]*form{}, map[string]*form{}
 	var isMoving map[string]bool
 	if slices.ContainsFunc(m.edits, func(e edit) bool { return !e.isForStrings() }) {
 		t.pass()
@@ -106,10 +110,14 @@ func (m *merger) claims(sent []*ir.Var) *verdicts {
 			}
 		}
 	}
-	return &verdicts{
+	v := &verdicts{
 		unseen: claims, settled: map[claim]bool{}, owed: map[edit]map[target]bool{},
 		numbers: numbers, leads: t.leads(claims), sources: t.sources, isMoving: isMoving,
 	}
+	if len(v.sources) > 0 {
+		t.addInStep(v.sources)
+	}
+	return v
 }
 
 func (t *tracer) pass() {
@@ -183,6 +191,9 @@ func canRepeat(step *ir.Step) (can bool) {
 
 func (t *tracer) block(body []ir.Stmt) {
 	outer := t.route
+	if t.kept == nil {
+		body = t.asArms(body)
+	}
 	for _, s := range body {
 		given := t.onStatement(s, outer)
 		if t.sourcing != nil {
@@ -405,7 +416,7 @@ func (t *tracer) assign(s *ir.Assign, given []influence) {
 	// A wait only puts off progress in stored data, as a slow node would. One that sets a flag or a rate may do more.
 	isProgress := t.shown[t.nameOf(v)] && !ir.DependsOnlyOn(s.Value)
 	isSent := slices.Contains(t.sent, v)
-	if !isSent {
+	if !isSent && t.kept != nil {
 		t.kept[v] = t.kept[v].and(under(t.conditions(!isProgress)).lasting(t.isCollection(v)))
 	}
 	if t.shown[t.nameOf(v)] {

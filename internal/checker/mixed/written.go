@@ -98,6 +98,8 @@ type provenance struct {
 	decides *big.Int  // the edits that decide whether or where it is written
 	bears   *big.Int  // those, and the ones that pick any leaf
 	place   uint64    // a digest of the forms of its keys
+	// inStep is the same, but takes the state from which the step starts as given, whatever an edit has done to that.
+	inStep *provenance
 }
 
 // noteSource records the source of what s writes, or gives the name that s binds its form.
@@ -108,6 +110,7 @@ func (t *tracer) noteSource(s ir.Stmt) {
 	switch s := s.(type) {
 	case *ir.Let:
 		p.bound[s.Name] = p.form(s.Value)
+		t.finer[s.Name] = t.byKeys(s.Value)
 	case *ir.Choose:
 		p.bound[s.Name] = unknown("chosen", t.fresh)
 	case *ir.For:
@@ -124,40 +127,9 @@ func (t *tracer) noteSource(s ir.Stmt) {
 		for _, key := range w.keys {
 			from.decides = union(from.decides, t.of(key).cause())
 		}
-		from.bears = from.decides
-		for _, m := range from.edits {
-			from.bears = union(from.bears, m[asChoice])
-		}
+		from.bears = union(from.decides, from.edits.choices())
 		t.sources[writer{t.route, t.isNewEffect(s)}] = from
 	}
-}
-
-// byKeys gives the influence on e. If that is a function on a short range, an item has none of the arms that its key rules out.
-func (t *tracer) byKeys(e *ir.Expr) (f influence) {
-	p := t.sourcing
-	switch {
-	case isSum(e):
-		return t.byKeys(e.Args[0]).and(t.byKeys(e.Args[1]))
-	case isConditional(e) && len(e.Args) == 3 && p.form(e.Args[0]).value.Kind() == value.KindBool:
-		return t.byKeys(e.Args[2-count(p.form(e.Args[0]).value.Bool())])
-	case e.Op != ir.OpFunc || len(e.Binders) != 1 || len(e.Binders[0].Names) != 1:
-		return t.of(e)
-	}
-	keys := p.form(e.Binders[0].Set)
-	if keys.op != ir.OpRange || !keys.parts[0].value.IsInt() || !keys.parts[1].value.IsInt() {
-		return t.of(e)
-	}
-	first, last := keys.parts[0].value.Int(), keys.parts[1].value.Int()
-	if uint64(last-first) >= mostProducts {
-		return t.of(e)
-	}
-	for i := range last - first + 1 {
-		key := value.Int(first + i)
-		unbind := p.bind(e.Binders[0].Names[0], known(key))
-		f = f.and(t.byKeys(e.Args[0]).under(partOf(key)))
-		unbind()
-	}
-	return f
 }
 
 // origin is where one leaf of a written value comes from.
@@ -182,7 +154,41 @@ func (s provenance) originAt(path []value.Value, kind leafKind) origin {
 	if kind != aValue && s.value.op == ir.OpPair {
 		s.value = s.value.parts[0]
 	}
-	return origin{s.value.digest, union(s.edits[""][asChoice]), kind != aValue && s.edits.outline().isFixed()}
+	all := s.edits.onItself()
+	return origin{s.value.digest, all.choices(), kind != aValue && all.and(s.edits.outline()).isFixed()}
+}
+
+// addInStep follows each step by itself, to complete the sources. The tracer is of no further use.
+func (t *tracer) addInStep(sources map[writer]provenance) {
+	t.sources, t.kept = map[writer]provenance{}, nil
+	t.pass()
+	for w, from := range sources {
+		from.inStep = new(t.sources[w])
+		sources[w] = from
+	}
+}
+
+// asArms makes one if of an edit's old statements and the new ones that directly follow, since no step runs both.
+func (t *tracer) asArms(body []ir.Stmt) (joined []ir.Stmt) {
+	var last *ir.If
+	for _, s := range body {
+		next, isIf := s.(*ir.If)
+		switch {
+		case !isIf || next.Else != nil:
+			joined, last = append(joined, s), nil
+		case last != nil && next.Cond == last.Cond:
+			last.Then = slices.Concat(last.Then, next.Then)
+		case last != nil && next.Cond.Op == ir.OpNot && next.Cond.Args[0] == last.Cond:
+			last.Else = slices.Concat(last.Else, next.Then)
+		default:
+			last = new(*next)
+			joined = append(joined, last)
+			if _, isEdit := t.asks[next.Cond.Def]; !isEdit {
+				last = nil
+			}
+		}
+	}
+	return joined
 }
 
 func itemOf(f *form, key value.Value) *form {
