@@ -91,8 +91,8 @@ func (k *taker) until(what string, fact func() bool) {
 	}
 }
 
-// ask sends requests until they are all sent or the network takes no more, and waits until the port may be in doubt of the client.
-func (k *taker) ask(count int, end func() error) {
+// send sends requests until they are all sent or the network takes no more, and waits until the port has taken what it will.
+func (k *taker) send(count int) {
 	k.t.Helper()
 	text := strings.Repeat("7\n", count)
 	for sent := 0; sent == 0; {
@@ -103,6 +103,12 @@ func (k *taker) ask(count int, end func() error) {
 		}
 	}
 	k.until("asked", func() bool { return len(k.port.requests) == min(count, maxOwed) })
+}
+
+// ask is send, after which it waits until the port may be in doubt of the client.
+func (k *taker) ask(count int, end func() error) {
+	k.t.Helper()
+	k.send(count)
 	if count == 1 && !k.port.Awaits(1) {
 		k.t.Error("an open connection is in doubt")
 	}
@@ -153,12 +159,47 @@ func TestAPausedConnectionClosesOnlyIfItsClientHasGone(t *testing.T) {
 	for _, requests := range []int{2 * maxOwed, 8 << 20} {
 		gone, there := newTaker(t), newTaker(t)
 		gone.ask(requests, gone.Close)
-		there.ask(requests, there.CloseWrite)
+		there.send(requests)
 		gone.tickFor(5 * linger)
 		there.tickFor(5 * linger)
 		if len(gone.port.closed) != 1 || len(there.port.closed) != 0 {
 			t.Errorf("after %d requests, %v have closed of one that has gone, and %v of one that is there", requests, gone.port.closed, there.port.closed)
 		}
+	}
+}
+
+func TestAPausedConnectionWhoseClientHasClosedItsHalfEndsOnceRepliesStop(t *testing.T) {
+	const replies = 10
+	k := newTaker(t)
+	k.ask(2*maxOwed, k.CloseWrite)
+	k.until("hung up", func() bool { return netio.HasHungUp(k.port.conns[1].stream) })
+	now := k.loop.Now()
+	pass := func(span time.Duration) {
+		for end := now + span; now < end; now += time.Second {
+			k.loop.Flush()
+			k.loop.Poll(time.Millisecond)
+			k.port.Tick(now, port.Status{})
+		}
+	}
+	for seq := range int64(replies) {
+		if pass(linger - time.Second); len(k.port.closed) > 0 {
+			t.Fatalf("it has closed while it waits for reply %d", seq+1)
+		}
+		k.port.Reply(1, seq+1, []byte(k.port.requests[0].Body))
+	}
+	if pass(2 * linger); len(k.port.closed) != 1 {
+		t.Fatal("it has not closed")
+	}
+	var got []byte
+	k.until("read", func() bool {
+		_ = k.SetReadDeadline(time.Now().Add(10 * time.Millisecond)) // the read reports a closed connection
+		more, err := io.ReadAll(k)
+		got = append(got, more...)
+		return err == nil
+	})
+	unread := fmt.Sprintf(`{"line":%d,"error":"%s"}`, maxOwed+replies+1, errUnread)
+	if text := string(got); strings.Count(text, `"reply"`) != replies || strings.Count(text, "outcome unknown") != maxOwed || !strings.Contains(text, unread) {
+		t.Errorf("the client got\n%s", got)
 	}
 }
 

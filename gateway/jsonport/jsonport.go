@@ -95,6 +95,7 @@ type conn struct {
 	probe       probe
 	streamsTill time.Duration
 	soughtAt    time.Duration // when it was last not paused, or was probed for that
+	inVain      time.Duration // how long, by its next probe, it has been paused with its half closed and no progress
 }
 
 type answer struct {
@@ -157,6 +158,7 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	c.replySize = max(len(line), c.replySize-c.replySize/16)
 	c.stream.Pause(c.full())
 	c.streamsTill = p.net.Now() + streaming
+	c.inVain = 0
 	if c.ending {
 		c.since = p.net.Now()
 	}
@@ -186,7 +188,7 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 		case !c.known && expired:
 			c.turnAway("the password did not come")
 		case c.ending && (expired || len(c.owed) == 0):
-			c.abandon("no reply came in time")
+			c.abandon(errNoReply)
 			c.close()
 		default:
 			c.stream.Pause(c.full())
@@ -354,6 +356,7 @@ func (c *conn) takeLines(p []byte) (used int) {
 func (c *conn) take(line []byte) {
 	p := c.port
 	c.line++
+	c.inVain = 0
 	if !c.known {
 		if password, ok := unescape(line); !ok || !p.accepts(string(password)) {
 			c.refuse(c.line, ErrPassword.Error())

@@ -21,6 +21,13 @@ const (
 // streaming is how long a reply stands in for a probe, if the client has not hung up. One that had gone would reset the stream.
 const streaming = 50 * time.Millisecond
 
+const (
+	// seekEvery is the time between two looks at a paused connection.
+	seekEvery  = linger / 2
+	errNoReply = "no reply came in time"
+	errUnread  = "the connection is closed, and nothing was read from this line on"
+)
+
 // Awaits implements port.Attended.
 func (p *Port) Awaits(conn int64) bool {
 	c := p.conns[conn]
@@ -40,19 +47,28 @@ func (p *Port) Awaits(conn int64) bool {
 	return c.Undelivered() == 0
 }
 
-// seekEnd finds out whether the client of a long paused connection has gone. Its closing may be all that can make room,
-// also in a node that is behind, unless the design has never heard of the connection.
+// seekEnd finds out whether the client of a long paused connection has gone, or has closed its half and waits in vain.
+// Its closing may be all that can make room, also in a node that is behind, unless the design has never heard of the connection.
 func (c *conn) seekEnd(now time.Duration) {
 	switch {
 	case c.seq == 0 || !c.full():
 		c.soughtAt = now
-	case now < c.soughtAt+linger/2:
+		c.inVain = 0
+	case now < c.soughtAt+seekEvery:
 	case netio.IsBroken(c.stream):
 		c.Drop()
+	case c.inVain >= linger && !c.ending:
+		c.abandon(errNoReply)
+		c.say(answer{Line: c.line + 1, Error: errUnread})
+		c.close()
 	default:
 		c.soughtAt = now
-		if c.stream.Queued() == 0 && c.mayHaveLeft() {
-			c.stream.Write([]byte{' '})
+		if c.stream.Queued() > 0 || !c.mayHaveLeft() {
+			return
+		}
+		c.stream.Write([]byte{' '})
+		if netio.HasHungUp(c.stream) {
+			c.inVain += seekEvery
 		}
 	}
 }
