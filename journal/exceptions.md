@@ -39,9 +39,17 @@ These could be narrowed at a price, and nobody has built that.
 | Steps on large values are compared with the design's text only within a budget | A replay whose steps cost the size of the state. The verdict counts the others. |
 | A value that changes in memory shows only when it is sent, sampled or checkpointed | Reading all of the state at each step. |
 | States are told apart by 64 bits, as in TLC | Keeping whole states. |
-| At a host's address, a connection has no order across groups | Each command would wait for the other groups' earlier ones. A cluster client cannot rely on it, since any two groups may have different addresses. |
 | `load` misses a read that is stale by less than a write's latency | That is what `judge` is for. |
 | `mutate` leaves some kinds of change out, and `simulate` and `chaos` some kinds of fault | More features. |
+
+## Kept, since the behaviour is right
+
+| Exception | Why |
+| --- | --- |
+| At a host's address, a connection has no order across groups | [That order was built and dropped](host-addresses.md#order-across-groups). It does not survive a redirect, and no cluster library can use it. |
+| A leader that only some clients reach keeps the lead | The promise is for a leader that no client reaches. Another leader might shut out the clients that this one serves, and one client with a bad route could move the lead for all. With one client at the leader and others only at followers, the lead stayed for the run's 10 s; without the first it moved. |
+| [Clients that keep connecting hold a restart](bug-new-connections-hold-a-restart.md) | The wait keeps their requests from being cut off, and ends after 20 s. With eight such clients, `restart` took 23 s in place of 4, and succeeded. |
+| [A very slow reader is disconnected](bug-steady-readers-cut-off.md) | Until its kernel opens its window, it sends what a stopped one does. On loopback, readers of up to 5 KB/s were cut off, and those of 10 KB/s and more were kept for the run's 60 s. |
 
 ## Disagreements
 

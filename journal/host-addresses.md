@@ -57,6 +57,16 @@ Those cases use the nodes' addresses, and gain nothing. A connection's only lane
 
 Not measured: that change, and holding a connection's ready replies until half of those that it is owed have come, which would trade latency for fewer writes.
 
+## Order across groups
+
+A connection's commands take effect in order only within a group. With 1.5 MB of writes ahead of the first of two `SET`s, 507 of 22,222 reads saw the second and then not the first.
+
+One order was tried: a command waited while its connection had a request at another group. None of 32,012 reads then saw that.
+But pipelines of 500 `SET`s over two groups fell from 290,000 a second to 1,900 (one run of 4 s each, three hosts on one busy machine), since each change of group waits for a commit.
+
+It was dropped, because it would still not be a promise. A command that is redirected, or whose outcome is unknown, runs after later ones for other groups. To prevent that, a group without a leader would have to stop the connection's other groups.
+Nor can a library's user rely on it: two groups share a connection only while one host happens to lead both. The store promises linearizability for each key, and order for each group.
+
 ## Holds that added up
 
 The audit once saw replies take 2.1 s under a storm of faults. They came in three bursts of 64, which gave the cause away: a new connection is read only

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/network/hints"
@@ -30,6 +31,52 @@ func TestAnOldAsyncioClientRepeatsNoWriteWhenALeadMoves(t *testing.T) {
 		}
 	}
 	known.Issue(t, "restart-doubles-async-redis-py-writes", wrong)
+}
+
+// A current one also resends what has no reply at its fifth MOVED.
+func TestAnAsyncioClientWithAnUnusualGreetingGetsNoMoved(t *testing.T) {
+	for how, greeting := range map[string]struct {
+		name  string
+		stall time.Duration
+	}{
+		"another name": {name: "client setinfo LIB-NAME billing\n"},
+		"no name":      {},
+		"a stall":      {name: pyName, stall: 2 * greetingHold},
+	} {
+		t.Run(how, func(t *testing.T) {
+			h := newHostRig()
+			h.lead(0, false)
+			client := h.another()
+			client.send(greeting.name)
+			h.pass(greeting.stall)
+			client.send(pyVersion + "incrby b 1\n")
+			h.pass(0, 0)
+			var wrong error
+			if strings.Contains(string(client.out), movedFromB) {
+				wrong = fmt.Errorf("it got %q", client.out)
+			}
+			known.Issue(t, "an-unrecognised-asyncio-client-doubles-writes", wrong)
+		})
+	}
+}
+
+// go-redis sorts a pipeline's commands by their redirects, and sends those parts side by side.
+func TestAPipelineThatPausesIsRedirectedOneWay(t *testing.T) {
+	half := strings.Repeat("incrby b 1\n", longStretch)
+	h := newHostRig()
+	h.send("client setinfo lib-name go-redis\n")
+	h.out = nil
+	h.lead(0, false)
+	h.send(half)
+	h.work(2 * pinLife)
+	h.follow(0)
+	h.send(half)
+	h.work(2 * pinLife)
+	var wrong error
+	if ways, _ := h.ways(); len(ways) > 1 {
+		wrong = fmt.Errorf("its redirects are %q", ways)
+	}
+	known.Issue(t, "a-pause-splits-a-pipeline", wrong)
 }
 
 // It drops the calls at an address that leaves its map, and sends new ones there until the map arrives.
