@@ -8,4 +8,4 @@ Found by an independent tester (a model) of the fault model.
   In a check of liveness the last requests may be lost. In a check of deadlock the budget may go unused, so that a break hides none. If no check broke a connection of such a port, the gate calls that a hole.
 - **Test.** `TestCases/broken-connection`, `TestSomeCheckMustBreakAConnection`.
 - **What failed.** A default for configurations without faults too. The store's `full.cfg` grew from 960,561 states to 15,934,750, and `pipeline.cfg` from 112,450 to 2,339,420.
-- **Cost.** `tickets` has 55,582 states, and had 7,169. The models of `split` and `upgrade` have no breaks.
+- **Cost.** `tickets` has 55,582 states, and had 7,169. The models of `split` and `upgrade` [got breaks later](bug-split-and-upgrade-break-no-connection.md).

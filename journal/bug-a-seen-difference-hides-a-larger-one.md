@@ -10,6 +10,13 @@ So it does if both versions store `<<Bonus(n), n>>`, each keeps another part of 
 **Why it is open.** Whether two formulas agree beyond the model's values cannot be told from those values. Refusing an item that the other version writes elsewhere closed the forms in which an item only moves.
 It cannot close those in which it is computed anew, or written by both and then cut. The rule that would is to refuse each edit that changes anything stored, and then no such design could be changed without a waiver.
 
-**Until then,** give the model's clients the values at which the old and the new formulas part.
+**An attempt: larger requests.** After a search had seen an edit, a prototype searched again with each integer in each request multiplied by 1009. A violation counted unless one version had it alone.
+That refused the three changes above. It still passed the same sum with `Bonus(applied)`, whose formulas part at the fourth deposit of any amount. No values of requests reach that, and another formula parts at any later count.
+It was left out: it does not close the bug, and its requests are ones that the commands may forbid, or that name nodes or tickets, so a violation with them need not be real. It was not tried on an edit of the store.
 
-**Test.** `TestADifferenceThatIsSeenDoesNotHideALargerOne` in `checker/mixed` is expected to fail.
+**Why no search can close it.** For any values and any length of run, add to `Bonus` a polynomial that is 0 at all that the searches reach. They see the same states, and the gate gives the same answer as for `Bonus(n) = n`, for which the change is right.
+Only a proof of the design's property for all values tells all such pairs apart, and instep has none.
+
+**Until then,** give the model's clients the values, and the number of requests, at which the old and the new formulas part.
+
+**Test.** `TestADifferenceThatIsSeenDoesNotHideALargerOne` and `TestADifferenceThatIsSeenDoesNotHideALaterOne` in `checker/mixed` are expected to fail.

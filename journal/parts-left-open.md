@@ -2,7 +2,6 @@
 
 A model read the entries of fixed bugs for what they leave open, and listed these, worst first. It ran none of them, and most have no test or line among the known issues.
 
-- False pass: [a-connection-breaks-without-a-restart](bug-a-connection-breaks-without-a-restart.md). The models of `split` and `upgrade` have no breaks.
 - Doubled writes, not default: [any-py-client-is-taken-for-asyncio](bug-any-py-client-is-taken-for-asyncio.md), [restart-doubles-async-redis-py-writes](bug-restart-doubles-async-redis-py-writes.md). asyncio redis-py 7.2+ with another lib_name, or stalling 20 ms in its greeting, gets MOVED and doubles. lib_name is now in store.md; the stall is only in the journal.
 - Order, no server fix: [redirects-split-a-pipeline](bug-redirects-split-a-pipeline.md). A client that pauses between two commands as the lead moves has its pipeline resent side by side. store.md now gives the consequence.
 - False pass: [the-stores-waivers-go-stale](bug-the-stores-waivers-go-stale.md), [older-release-refused-as-unsafe](bug-older-release-refused-as-unsafe.md). The store waives all its edits since each release; the searches are not in CI, and `-check-releases` "has not been run yet".

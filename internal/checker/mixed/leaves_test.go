@@ -80,6 +80,24 @@ func TestADifferenceThatIsSeenDoesNotHideALargerOne(t *testing.T) {
 	}
 }
 
+// Here the formulas part at the fourth deposit, whatever its amount, so larger requests would not show it.
+func TestADifferenceThatIsSeenDoesNotHideALaterOne(t *testing.T) {
+	t.Parallel()
+	step := "with (c = applied, far = c * c * c * c - 6 * c * c * c + 11 * c * c - 5 * c) { " + arms("books := <<c + 1, 9>>", "books := <<10, far>>") + " };"
+	verdictWith := func(deposits string) explore.Verdict {
+		old, next := withRate(t, "books = <<0, 0>>, \\* @durable", "b[1] + b[2]", step, "Deposits = 2", deposits, "{0, 1, 2, 3}", "{1000}")
+		return upgrade(t, old, next, false).Verdict
+	}
+	if verdict := verdictWith("Deposits = 4"); verdict != explore.Invariant {
+		t.Fatalf("with four deposits, the check gives %v", verdict)
+	}
+	var wrong error
+	if verdictWith("Deposits = 2") == explore.OK {
+		wrong = errors.New("the change passes")
+	}
+	known.Issue(t, "a-seen-difference-hides-a-larger-one", wrong)
+}
+
 // Something differs in each place of the model's books, or in some step that neither version has. What is kept does not.
 func TestOneLeafIsNotSeenForAnother(t *testing.T) {
 	const (

@@ -10,7 +10,7 @@ import (
 	"instep/internal/model/fault"
 )
 
-// This file says what a history is: all that clients do to the ports, which is to send and to close, and every reply
+// This file says what a history is: all that clients do to the ports, which is to send and to close, each break, and every reply
 // that reaches a port, whether or not a client of the model takes it. A real client sees a reply at some later
 // time, and on a port whose protocol has no order of its own, a connection's replies in the order of their arrival.
 
@@ -123,6 +123,11 @@ func actsIn(notes []fault.Note) string {
 	}
 	for _, e := range portEvents(notes, "closed") {
 		lines = append(lines, fmt.Sprintf("close of %s[%s], conn %s", e.port, e.node, e.item))
+	}
+	for _, n := range notes {
+		if n.Kind == fault.Break { // the unsplit model must not explain a history by a break that it did not have
+			lines = append(lines, fmt.Sprintf("break of %s[%s], conn %s", n.Node.Text(), n.Value.Items()[0], n.Value.Items()[1]))
+		}
 	}
 	return strings.Join(lines, "\n")
 }

@@ -12,6 +12,7 @@ import (
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
 	"instep/internal/model/fault"
+	"instep/internal/model/layout"
 )
 
 // models is the two models of one configuration, with the design's own clients or with a stranger.
@@ -69,13 +70,22 @@ func (j *judge) judgeWithin(config string) error {
 	return nil
 }
 
+// needsBreaks reports whether a broken connection can show the nodes what their clients do not.
+// A stranger closes at any time. To nodes that read no closings, a break is only a client that goes on elsewhere.
+func (m *models) needsBreaks() bool {
+	return m.stranger == nil && slices.ContainsFunc(m.design.Processes, func(p *ir.Process) bool {
+		return slices.ContainsFunc(p.Views, func(v *ir.View) bool { return v.Standard && layout.View(v.Macro) == layout.PortClosed })
+	})
+}
+
 // graph explores one of the two models, with nothing to check on the way.
 func (m *models) graph(mode fault.Mode, name string) (*graph, error) {
 	design := m.design
 	if mode == fault.Split {
 		design = m.probed
 	}
-	model, err := fault.Apply(design, m.project.Settings, fault.Options{Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger})
+	faults := fault.Options{Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger, Breaks: m.needsBreaks()}
+	model, err := fault.Apply(design, m.project.Settings, faults)
 	if err != nil {
 		return nil, err
 	}

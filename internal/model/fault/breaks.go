@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/front/diag"
@@ -112,12 +113,14 @@ func (m *model) addBreaks() {
 		if !m.layout.Unkeyed(r) {
 			port.key = choose(&body, "at", op(ir.OpDomain, whole(r.Var)))
 		}
+		conn := choose(&body, "conn", field(port.get(), "open"))
 		// An invariant cannot tell a lost request from a late one.
-		outcomes := m.call("PortBreaks", port.get(), choose(&body, "conn", field(port.get(), "open")), truth(m.Model.ChecksLiveness()))
+		outcomes := m.call("PortBreaks", port.get(), conn, truth(m.Model.ChecksLiveness()))
 		if m.Model.CheckDeadlock { // the budget may go unused, or a break would be a way out of a deadlock
 			outcomes = op(ir.OpUnion, outcomes, op(ir.OpSet, port.get()))
 		}
 		left := choose(&body, "left", outcomes)
+		body = append(body, m.note(Break, -1, &node{ids: []*ir.Expr{str(r.Var.Short)}}, tuple(cmp.Or(port.key, num(0)), conn))...)
 		victim.Branches = append(victim.Branches, ir.Branch{Name: r.Var.Short, Pos: r.Var.Pos, Body: append(body, port.set(left))})
 	}
 	budget := whole(m.breaks)

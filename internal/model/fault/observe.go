@@ -40,6 +40,8 @@ const (
 	Fault
 	// Arrive: replies reached the port whose name is Node. Value is a sequence of [to, value], with the node's key and the reply.
 	Arrive
+	// Break: a connection broke at the port whose name is Node. Value is a tuple of the node's key and the connection.
+	Break
 )
 
 // The values of a Fault note.

@@ -1,0 +1,23 @@
+# The models of `split` and `upgrade` broke no connection
+
+**Open for `upgrade`. Found by** a reading of what [the fix for `check`](bug-a-connection-breaks-without-a-restart.md) left. Both false passes were shown with the real checkers, and not on running nodes.
+
+| Command | What passed |
+| --- | --- |
+| `upgrade` | A lock is marked as orphaned when its holder's connection ends, and a migration frees such a lock. The model's holder closes only when it is done. After a break, two clients hold the lock. |
+| `split` | A connection that ends after the third request raises a durable alarm, which an early reply shows. The design's client never closes, and the one that does sends only three requests. |
+
+**Cause.** Only `check` asked for the step `Break`.
+
+**Fix.** `split` has them if a node reads `PortClosed`. A break is part of a history, or the unsplit model could explain a wrong reply by a break that never happened.
+
+**Test.** `TestASplitIsJudgedWithBrokenConnections`. `TestConnectionsBreakInAMixedModel` is expected to fail.
+
+**What failed.** Breaks in `split` for each design whose clients ask `PortIsOpen`. The test of random designs had not ended after four minutes. Such nodes cannot see a break: to them it is a client that goes on elsewhere.
+
+**Cost.** The split model of the test design `seat` has 42,354 states, and had 4,356. The store's splits are as before, since none of their configurations has breaks.
+
+**Why it is open.** With breaks in the mixed models, the test passes, but the store's upgrades from 262fd4c and 277547b0 violate `PortsAreInOrder`: their nodes [begin a backup for a closed connection](bug-a-backup-begins-for-a-closed-connection.md).
+That property must first allow for it under `InMixedModel`. With that one change, `moment.cfg` and `levels.cfg` showed no violation from those releases or from 0.3.0.
+
+**What is left.** As in `check`, a configuration with `Urgent` or `MayFail` has breaks only if it sets `MaxBreaks`. `split` does not require that one of its configurations has any.
