@@ -12,6 +12,7 @@ The stand-in, which guards redis-py, would not do. ioredis reloads its map while
 
 The tester's script now runs all its eight rounds, and its set-up failed in two runs of four: it polls `instep status`, which exits with 3 if it meets a handover.
 A copy that allows that had no wrong sum among 372,000 in two runs, and 194 that failed.
+During a rolling restart, 12 of 336 calls of `status` exited with 3; the one that was read showed two groups between leaders. A run that finds no wrong sum is also long: 101 and 112 s in two runs, and the script gives its client 150 s.
 
 **Cost.** One connection for each group, in place of one for each host.
 

@@ -2,11 +2,8 @@
 
 A model read the entries of fixed bugs for what they leave open, and listed these, worst first. It ran none of them, and most have no test or line among the known issues.
 
-- Doubled writes, not default: [any-py-client-is-taken-for-asyncio](bug-any-py-client-is-taken-for-asyncio.md), [restart-doubles-async-redis-py-writes](bug-restart-doubles-async-redis-py-writes.md). asyncio redis-py 7.2+ with another lib_name, or stalling 20 ms in its greeting, gets MOVED and doubles. lib_name is now in store.md; the stall is only in the journal.
-- Order, no server fix: [redirects-split-a-pipeline](bug-redirects-split-a-pipeline.md). A client that pauses between two commands as the lead moves has its pipeline resent side by side. store.md now gives the consequence.
 - False pass: [the-stores-waivers-go-stale](bug-the-stores-waivers-go-stale.md), [older-release-refused-as-unsafe](bug-older-release-refused-as-unsafe.md). The store waives all its edits since each release; the searches are not in CI, and `-check-releases` "has not been run yet".
 - Loss, 1 in 9,999 with --accept-loss: [trust-is-ordered-by-a-clock](bug-trust-is-ordered-by-a-clock.md). Two unconnected runs can draw one tag.
 - Outage: [a-changed-command-stops-a-group-for-good](bug-a-changed-command-stops-a-group-for-good.md). A step that fails only on an untried value stops every replica until an --unchecked upgrade.
 - Outage: [another-versions-message-stops-a-node](bug-another-versions-message-stops-a-node.md). A version that an earlier release built has no limits in its schema. The changelog gives the step.
 - Outage: [large-letter-blocks-a-durable-mailbox](bug-large-letter-blocks-a-durable-mailbox.md). A letter that an earlier version stored still stops its courier.
-- Delay: [new-connections-hold-a-restart](bug-new-connections-hold-a-restart.md) (20 s); [steady-readers-cut-off](bug-steady-readers-cut-off.md).
