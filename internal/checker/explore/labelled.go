@@ -33,10 +33,27 @@ type Graph struct {
 // Edge is a step to a state. Label is an index into Graph.Labels.
 type Edge struct{ To, Label uint32 }
 
-// Drop is a step that fails a constraint. Changed has the indices of the variables that it changes.
+// Drop is a step that fails a constraint.
 type Drop struct {
 	Label   uint32
-	Changed []int
+	changes []droppedChange
+}
+
+// droppedChange is a slot, with the ids of its values before a dropped step and after it.
+type droppedChange struct{ slot, before, after uint32 }
+
+// Edit is what a step does to the variable with the index Var, or to its value at one key.
+type Edit struct {
+	Var           int
+	Before, After value.Value
+}
+
+// Edits lists those of a dropped step.
+func (g *Graph) Edits(d Drop) (all []Edit) {
+	for _, c := range d.changes {
+		all = append(all, Edit{g.store.slots[c.slot].variable, g.store.entry(c.slot, c.before).value, g.store.entry(c.slot, c.after).value})
+	}
+	return all
 }
 
 type recordedDrop struct {
@@ -100,11 +117,11 @@ func (w *worker) takeLabel(o *outcome) {
 
 // drop notes that a step from the state being expanded fails a constraint.
 func (w *worker) drop(o *outcome) {
-	var changed []int
+	var changes []droppedChange
 	for _, c := range o.changes {
-		changed = append(changed, w.store.slots[c.slot].variable)
+		changes = append(changes, droppedChange{c.slot, w.at.ids[c.slot], c.id})
 	}
-	w.dropped = append(w.dropped, recordedDrop{Drop{o.label, slices.Compact(changed)}, w.at.hash})
+	w.dropped = append(w.dropped, recordedDrop{Drop{o.label, changes}, w.at.hash})
 }
 
 // stumble notes a step that failed in the state with this index, and lets the search go on.

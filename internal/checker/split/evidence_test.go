@@ -48,6 +48,8 @@ func TestWhatCountsAsCompared(t *testing.T) {
 		{"a choice from the request alone", isNew, []edit{beforeAdd(`with (n \in r.seq..9) { looks := 0; };`)}, ""},
 		{"a step that only the split model drops", isNew, constrained("count[1] <= 1", beforeAdd("await Flushed(count) < 1;")), "changes count in the split model alone"},
 		{"one beside a step that both drop", isNew, constrained(`count[1] <= 1 /\ looks[1] <= 1`, beforeAdd("await Flushed(count) < 1;")), "in the split model alone"},
+		{"one beside a step that takes no request", isNew, constrained("count[1] <= 1", beforeAdd("await Flushed(count) < 1;"),
+			edit{"with (r = port[self]) {", "either { count := count + 1; copy := count; } or with (r = port[self]) {"}), "in the split model alone"},
 		{"steps that both drop", isNew, constrained(`count[1] <= 1 /\ looks[1] <= 1`), ""},
 		{"an await that blocked", isNew, []edit{beforeAdd("await count < 1;")}, ""},
 		{"one that blocked behind a name", isNew, []edit{beforeAdd("with (isFirst = count < 1) { await isFirst; };")}, ""},
@@ -156,26 +158,16 @@ func TestAStartMayLieBeyondTheModelsBound(t *testing.T) {
 	}
 }
 
-// The first design misses its own write at every tenth count, and the second serves an add that its guard forbids.
+// The design misses its own write at every tenth count.
 func TestWaysThatOnlyShowBeyondTheBoundsDoNotPass(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		condition string
-		edits     []edit
-	}{
-		"conditions in a row": {"IF count % 10 = 0 THEN TRUE ELSE " + isNew, nil},
-		"a drop behind another": {isNew, constrained("count[1] <= 1", beforeAdd("await Flushed(count) < 1;"),
-			edit{"with (r = port[self]) {", "either { count := count + 1; copy := count; } or with (r = port[self]) {"})},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var wrong error
-			if r := judged(t, guarded(t, c.condition, "", c.edits...), small); r.Verdict == Pass {
-				wrong = fmt.Errorf("got %s", r.Verdict)
-			}
-			known.Issue(t, "split-passes-a-case-that-another-hides", wrong)
-		})
+	const early = "early[self] := Reply(r, Flushed(count));"
+	second := edit{"} else { port[self] := Reply(r, count); };", "} else if (" + isNew + ") { " + early + " } else { port[self] := Reply(r, count); };"}
+	var wrong error
+	if r := judged(t, guarded(t, "count % 10 = 0", "", second), small); r.Verdict == Pass {
+		wrong = fmt.Errorf("got %s", r.Verdict)
 	}
+	known.Issue(t, "split-passes-a-case-that-another-hides", wrong)
 }
 
 func TestAConstantBehindAGlobalNeedsItsDeployedValue(t *testing.T) {
