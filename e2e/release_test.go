@@ -25,7 +25,7 @@ var recordRelease = flag.Bool("record-release", false, "add this release's clust
 var checkReleases = flag.Bool("check-releases", false, "bring today's store to the later releases' folders without --unchecked")
 
 // judgedReleases are those from whose store the change to today's passes its check.
-var judgedReleases = []string{"0.3.0.tar.gz", "262fd4c.tar.gz", "0.4.0.tar.gz"}
+var judgedReleases = []string{"0.3.0.tar.gz", "262fd4c.tar.gz", "0.4.0.tar.gz", "513a21a5.tar.gz"}
 
 // What each release's folder holds: accounts, and one payment made under ONCE.
 const keptAccounts, payment = 200, 25

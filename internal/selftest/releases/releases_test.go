@@ -24,7 +24,10 @@ var (
 const today = "../../../designs/kv"
 
 // judged are the releases whose stores need no --unchecked.
-var judged = []string{"0.3.0", "262fd4c", "0.4.0"}
+var judged = []string{"0.3.0", "262fd4c", "0.4.0", "513a21a5"}
+
+// reversible are those of them to which the way back needs none either. The earlier ones' properties refuse it.
+var reversible = judged[2:]
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -69,7 +72,7 @@ func TestTheStoreWaivesWhatHasChangedSinceEachRelease(t *testing.T) {
 			old := storeOf(t, release)
 			places, err := mixed.Waivable(old, next)
 			must(t, err)
-			if release == judged[len(judged)-1] { // the earlier ones' properties refuse the way back
+			if slices.Contains(reversible, release) {
 				back, err := mixed.Waivable(next, old)
 				must(t, err)
 				maps.Copy(places, back)
@@ -93,14 +96,18 @@ func TestEarlierStoresPassTheCheckOfAnUpgrade(t *testing.T) {
 	}
 }
 
-func TestTheWayBackToTheLastReleasePasses(t *testing.T) {
+func TestTheWayBackToTheLastReleasesPasses(t *testing.T) {
 	if !*upgrades {
 		t.Skip("it runs with -upgrades")
 	}
-	t.Parallel()
-	report, err := mixed.Check(t.Context(), store(t, today), storeOf(t, judged[len(judged)-1]), mixed.Options{Effort: *effort, Reverses: true})
-	if must(t, err); report.Verdict != explore.OK {
-		t.Errorf("the check gives %s", report.Result)
+	for _, release := range reversible {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			report, err := mixed.Check(t.Context(), store(t, today), storeOf(t, release), mixed.Options{Effort: *effort, Reverses: true})
+			if must(t, err); report.Verdict != explore.OK {
+				t.Errorf("the check gives %s", report.Result)
+			}
+		})
 	}
 }
 
