@@ -14,7 +14,7 @@ It ignores any other higher term. So the majority that `trust` gathered keeps it
 
 **Cost.** A node that has missed two runs, or whose run the next knew nothing of, needs its disk emptied. A group can be trusted 900 times.
 
-**Left.** Two unconnected runs draw the same tag once in 9,999 times. A tester then found two more bugs, in [a third run](bug-a-third-trust-revives-a-given-up-era.md) and in [the hints](bug-hosts-point-to-a-given-up-leader.md).
+**Left.** Two unconnected runs [can draw the same tag](bug-two-unconnected-trusts-can-draw-one-era.md). A tester then found two more bugs, in [a third run](bug-a-third-trust-revives-a-given-up-era.md) and in [the hints](bug-hosts-point-to-a-given-up-leader.md).
 
 An independent tester (a model) saw that no model had both a lost disk and a run that knows nothing of the last. `unrelated.cfg` now has, with the plant `higher-era-is-entered-after-a-lost-disk`.
 

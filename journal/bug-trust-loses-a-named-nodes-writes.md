@@ -22,11 +22,27 @@ Hosts of earlier releases list none, so there only the second sign counts.
 
 **Cost.** A hung or starting host must answer or be stopped first. One that has just lost its power counts as connected for 2 s.
 
-**Open.** A sure node that comes back between that look and the election can still take part in it. `TestASureNodeThatReturnsDuringTrustLeavesTheNamedNodesWrites` is expected to fail.
-A node that returns later [is safe](bug-trust-returning-node-takes-the-lead.md). These were considered for the tool alone, and not built:
+## A sure node that returns while `trust` runs
 
+It could come back between that look and the election. The pre-vote lifted it into the new era, where it and an empty named node were a majority.
+
+**Fix.** A sure node that hears of a later run becomes unsure, and disarms its witness. Only the order makes a node sure in an era before that has a leader, so `trust` now orders the sure nodes too.
+No message, order or stored variable has changed.
+
+**Tests.** `TestASureNodeThatReturnsDuringTrustLeavesTheNamedNodesWrites`, which loses the key on 513a21a5, and `TestTrustOpensAGroupWithASureNode`.
+The rule `OnlyOrderedNodesOpenAnEra` has the plants `an-era-is-entered-sure` and `an-era-is-entered-with-an-armed-witness`, and `seatmodel` has `AReturningNodeStaysSure`.
+
+**Cost.** A node that missed `trust` counts as failed until it has caught up. If an ordered node fails before then, the group waits for it, or for another `trust`.
+A run that is cut short can leave sure nodes unsure, and the next must name them. A node that still runs an earlier release's store stays sure.
+
+**The models.** `CanElect` no longer counts a node that has missed a run, which is that cost. A blank node can now be sure and then unsure within one boot, so in an era `BlankUntilSure` stands for a clause of `UnsureNodesKnowIt`.
+An order of `trust` in the walks may now go to a majority.
+
+**Wrong at first.** The node became unsure in the step in which it voted. The released store's rules call that vote dishonest, so the way back failed its check. It now drops that one message.
+
+**Dropped.**
+
+- Naming the chosen nodes in the order. They would have to be stored, and the order's form would change.
+- Letting only a leader's message bring a node into the era. If that leader fails before its first commit, the node can still win.
 - Draining all but the fullest named node. A drained node still votes, so the one that returns can win.
-- Relying on the new era. A node in no era follows any, and the pre-vote lifts it into this one.
 - Having hosts shun the absent ones until the group serves. That must outlast their restarts and the tool's death, and cuts the hosts' other groups too.
-
-The sound fix is in the store's design, and was not tried: the order names the chosen nodes, and until it has had a leader, a trusted node supports only a quorum that has them all.

@@ -170,14 +170,17 @@ Variants(m) ==
         or { await Newest # {}; regroupings := 1; };
     }
 
+    \* A run of `trust` orders a bare majority, or one node if it is cut short.
     macro GiveOrder() {
         await Stormy /\ MayOrder(Len(ordered) + 1);
-        with (op \in Orders, n \in IF op \in Advice THEN Leaders ELSE Node,
+        with (op \in Orders,
+              nodes \in {{n} : n \in IF op \in Advice THEN Leaders ELSE Node}
+                        \cup IF op = "trust" THEN {some \in SUBSET Node : Cardinality(some) = Majority} ELSE {},
               to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN 0..Level
                      ELSE IF op = "trust" THEN {EraStart(Len(ordered) + 1, parent) : parent \in KnownEras(Len(ordered) + 1)} ELSE {0}) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";
             ordered := Append(ordered, op);
-            operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);
+            operator := [n \in Node |-> IF n \in nodes THEN PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]) ELSE operator[n]];
         };
     }
 

@@ -40,6 +40,9 @@ Hollow == -1  \* its value of `applied`
 EraTerms == 1000
 Tags == 100
 
+(* Term t is of a later run of `trust` than term `own`. *)
+IsLaterRun(t, own) == t \div (Tags * Tags * EraTerms) > own \div (Tags * Tags * EraTerms)
+
 (* Nothing shows that term t comes after the era of term `own`, though it is higher. It may be of a history that was given up. *)
 IsForeign(t, own) ==
     /\ own >= Tags * Tags * EraTerms /\ t - own >= EraTerms

@@ -164,5 +164,5 @@ UnsureNodesKnowIt ==
         /\ IF sure[n] THEN nonces[n][n] = 0 /\ ~blank[n] ELSE nonces[n][n] = nonce[n] /\ nonce[n] # 0 /\ ~boots[n].armed
         /\ blank[n] = (n \in blanks[n])
         /\ boots[n].state # "founded" => nonce[n] # 0
-        /\ (boots[n].state = "blank" /\ ~sure[n]) => blank[n]
+        /\ (boots[n].state = "blank" /\ ~sure[n]) => blank[n] \/ Era(term[n]) > 0  \* where BlankUntilSure says it
 =============================================================================

@@ -1,8 +1,9 @@
 ------------------------------- MODULE Roles --------------------------------
 (* A node's term and role, and whether it is sure of its disk.               *)
 (*                                                                           *)
-(* A node is unsure after a boot that its witness cannot vouch for, and then *)
-(* speaks under that boot's nonce. Its vote counts only if the campaign      *)
+(* A node is unsure after a boot that its witness cannot vouch for, or a run *)
+(* of `trust` that gave it no order.                                         *)
+(* It then speaks under a new nonce. Its vote counts only if the campaign    *)
 (* named the nonce when it began, and its acknowledgement only for a "join"  *)
 (* entry that names it. The node is sure again once it holds such an entry,  *)
 (* of its current term and committed. docs/protocol.md gives the reasons.    *)
@@ -19,7 +20,7 @@ EXTENDS Entries
         \* The disk was empty, and the node has not been sure since.
         blank = TRUE,   \* @durable
         vainTerms = 0, skips = 0,     \* terms since it last knew a leader, and timeouts that it has yet to skip
-        nonce = 0,                    \* of this boot
+        nonce = 0,                    \* of this boot, or of the era that made it unsure
         nonces = Zeros, blanks = {};  \* what each node last said of itself
 
     macro ForgetLeader() {
@@ -76,11 +77,22 @@ EXTENDS Entries
         boot[self] := TRUE;
     }
 
+    \* The node has heard of an era for which it got no order, and counts there only once it has caught up.
+    \* So an era's first leader needs the vote of each of the bare majority that `trust` has ordered.
+    macro MissTrust(t) {
+        sure := FALSE;
+        fence := 0;
+        nonce := fresh;
+        nonces[self] := nonce;
+        boot[self] := FALSE;
+        Follow(t);
+    }
+
     \* The node may have forgotten votes and entries, so it goes on in a term beyond all that absent nodes have used.
     \* Whoever it helps to elect then has a term of its own, and entries that are newer than any which were given up.
-    \* A sure node needs the order only for an era that it would not enter on another node's word.
+    \* A sure node needs the order too, to count in the new era.
     macro Trust(unusedTerm) {
-        if (~sure \/ IsForeign(unusedTerm, term)) {
+        if (~sure \/ IsLaterRun(unusedTerm, term)) {
             if (role \notin {"new", "outdated"}) { Follow(term); };
             EnterTerm(Max(term + 1, unusedTerm));
             BecomeSure();

@@ -59,10 +59,10 @@ IsHonest(n, m) ==
     /\ "nonce" \in DOMAIN m => m.nonce = (IF sure[n] THEN 0 ELSE nonce[n]) /\ m.blank = blank[n]
     /\ m.type \in {"append", "piece", "probe", "beat", "rest"} => Leads(n)
     /\ m.type \in {"probe", "beat", "rest"} => m.round = round'[n] /\ round'[n] > round[n]
-    /\ m.type = "confirm" => Reads(n, "probe", LAMBDA p : p.term = m.term /\ p.round = m.round) /\ (m.ok => sure[n])
+    /\ m.type = "confirm" => Reads(n, "probe", LAMBDA p : p.term = m.term /\ p.round = m.round) /\ (m.ok => sure'[n])
     /\ m.type = "report" => /\ \/ m.round = 0
                                \/ \E type \in {"beat", "rest"} : Reads(n, type, LAMBDA p : p.term = m.term /\ p.round = m.round)
-                            /\ m.ok => sure[n]
+                            /\ m.ok => sure'[n]
                             /\ m.full = (pressure'[n] = MemoryFull)
     /\ m.type = "piece" => IsWholePiece(m)
     /\ m.type = "more" => m.commit = commit'[n]
@@ -84,7 +84,7 @@ MessagesAreHonest ==
 Asker == [vote |-> "candidate", ack |-> "leader", more |-> "leader", confirm |-> "leader", report |-> "leader"]
 Tallies(n) == <<votes[n], nonces[n], blanks[n], match[n], commit[n], due[n], echo[n], confirmed[n], crowded[n]>>
 LateAnswersAreIgnored ==
-    [][\A n \in Node : (Runs(n) /\ Tallies(n)' # Tallies(n)) =>
+    [][\A n \in Node : (Runs(n) /\ nonce'[n] = nonce[n] /\ Tallies(n)' # Tallies(n)) =>
         \A m \in Read(n) : m.type \in DOMAIN Asker => role'[n] = Asker[m.type]]_<<links, pulseLinks>>
 
 (* Others rely on a campaign, a vote or an acknowledgement, so none leaves ahead of the write that it stands on. *)
@@ -104,6 +104,12 @@ ErasFollowByFacts ==
         LET old == term[n] \div EraTerms
             new == term'[n] \div EraTerms
         IN old = 0 \/ new = old \/ (new \div Tags) % Tags = old % Tags]_term
+
+(* A node that had no order does not count in an era that it has just entered. It could take an ordered one's place in the election. *)
+OnlyOrderedNodesOpenAnEra ==
+    [][\A n \in Node : (~InMixedModel /\ Runs(n) /\ term'[n] \div EraTerms # term[n] \div EraTerms) =>
+        \/ operator'[n].requests # operator[n].requests
+        \/ ~sure'[n] /\ ~boots'[n].armed]_term
 
 (* A campaign follows a pre-vote or a handover. It has a new term, and counts only the votes for it. *)
 VotesAreCounted ==
@@ -177,6 +183,8 @@ SurenessIsEarned ==
              \/ /\ applied'[n] > applied[n]
                 /\ LET entry == chosen[applied'[n]].entry
                    IN entry.cmd.op = "join" /\ entry.term = term[n] /\ entry.cmd.args[n] = ToString(nonce[n])]_sure
+
+BlankUntilSure == [][\A n \in Node : (blank[n] /\ ~blank'[n] /\ pc'[n] # "start") => sure'[n]]_blank
 
 (*********************************** Reads ***********************************)
 

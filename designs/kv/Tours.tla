@@ -207,19 +207,22 @@ EraStart(i, parent) == ((i * Tags + 2 * parent) * Tags + 2 * i) * EraTerms
 (* Only node 1 has a disk at first. A blank node joins, a trust knows nothing of the last, or one gives up a write. *)
 Trusting(nodes, i, parent) == Ordering([k \in DOMAIN nodes |-> OrderTo(nodes[k], "trust", EraStart(i, parent))])
 Founded == <<Trusting(<<1, 2>>, 1, 0), Electing(1)>>
+GivingUp(kinds) ==
+    Prepared(Founded \o <<Asking(kinds), TourStop([apart |-> {1}, fails |-> {2}]), Parted({1}, Trusting(<<2, 3>>, 2, 1)),
+                          Unheard({2, 3}, Parted({1}, Electing(2))), Parted({1}, Asking(<<"set">>))>>,
+             <<Exposing(1, Returning)>>)
 TrustTours == {
     Prepared(Founded, <<Exposing(3, Reaching), Safely(BeatOfAll), Safely(BeatOfAll), Asking(<<"incr">>)>>),
     Prepared(<<Trusting(<<1, 2>>, 1, 0)>>, <<Exposing(3, Parted({}, Electing(1)))>>),
     Prepared(Founded \o <<Parted({2}, OneBeat), Ordering(<<OrderTo(1, "move", 3)>>)>>, <<>>),
     Prepared(Founded \o <<Unheard({3}, Parted({}, Asking(<<"get">>)))>>, <<>>),
     Prepared(<<Trusting(<<1, 3>>, 1, 0), Parted({}, Electing(1))>>, <<>>),
-    Prepared(<<Trusting(<<1, 2>>, 2, 1), Electing(1)>>, <<>>),
+    Prepared(<<Trusting(<<1, 2>>, 2, 1), Parted({}, Electing(1))>>, <<>>),
+    Prepared(<<Trusting(<<2>>, 1, 0), Electing(2), [runs |-> {2}] @@ Trusting(<<1, 2>>, 1, 0), Electing(2)>>, <<>>),
     Prepared(Founded \o <<Parted({2}, OneBeat), Parted({2}, Draining), Parted({2}, OneBeat)>>, <<>>),
     Prepared(Founded \o <<Reaching, Resigning, Electing(1), Unheard({3}, BeatOfAll), BeatOfAll>>, <<>>),
     Prepared(Founded \o <<Parted({1}, Trusting(<<2, 3>>, 2, 0)), Unheard({3}, Parted({1}, Electing(2))), Unheard({1}, OneBeat)>>, <<>>),
     Prepared(Founded \o <<Unheard({3}, BeatOfAll), BeatOfAll, TourStop([fails |-> {2}]), OneBeat, Asking(<<"incr">>), Parted({}, Pausing)>>, <<>>),
     Prepared(Founded, <<[asks |-> << <<"incr">>, <<>> >>] @@ Trusting(<<2>>, 2, 0)>>),
-    Prepared(Founded \o <<Asking(<<"incr", "incr">>), TourStop([apart |-> {1}, fails |-> {2}]), Parted({1}, Trusting(<<2, 3>>, 2, 1)),
-                          Unheard({2, 3}, Parted({1}, Electing(2))), Parted({1}, Asking(<<"set">>))>>,
-             <<Exposing(1, Returning)>>)}
+    GivingUp(<<"incr">>), GivingUp(<<"incr", "incr">>)}
 =============================================================================

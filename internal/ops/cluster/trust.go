@@ -16,8 +16,8 @@ import (
 const trustTimeout = time.Minute
 
 // Trust tells unsure nodes of groups that do not serve that their disks are good enough, and waits for the groups
-// that can then serve. It never makes more than a bare majority of a group sure. An election then needs the vote of
-// each, so the leader has all that any of them holds, if the nodes that give no report stay away. Package seatmodel has the model.
+// that can then serve. It orders a bare majority of a group into a new era, where no other node counts until it has caught up.
+// An election then needs the vote of each, so the leader has all that any of them holds. Package seatmodel has the model.
 func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 	unlock, err := f.lock()
 	if err != nil {
@@ -50,11 +50,8 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return err
 	}
 	for _, g := range groups {
-		// The election needs a sure node that would not follow the others. It goes first, since no later run could name it.
-		strangers := slices.DeleteFunc(slices.Clone(s.Nodes[g*f.Replicas:(g+1)*f.Replicas]), func(n Node) bool {
-			return !n.Up() || n.Unsure || !isForeign(terms[g], n.term)
-		})
-		for _, n := range append(strangers, trusted[g]...) {
+		// The sure nodes go first, since no later run could name them.
+		for _, n := range append(sureNodes(s.Nodes[g*f.Replicas:(g+1)*f.Replicas]), trusted[g]...) {
 			if err := f.orderTrust(ctx, n.ID, terms[g]); err != nil {
 				return err
 			}
@@ -69,6 +66,10 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return !slices.ContainsFunc(groups, func(g int) bool { return !compare(s.Nodes[g*f.Replicas : (g+1)*f.Replicas]) }), nil
 	})
 	return err
+}
+
+func sureNodes(group []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !n.Up() || n.Unsure })
 }
 
 func (f *Folder) orderTrust(ctx context.Context, node int, term int64) error {
@@ -89,7 +90,7 @@ func (f *Folder) leftToTrust(s *Status, named []int) ([]int, error) {
 	}
 	left := slices.Clone(named)
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
-		sure := slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !n.Up() || n.Unsure })
+		sure := sureNodes(group)
 		goesOn := slices.ContainsFunc(group, func(n Node) bool { return n.Unsure && slices.Contains(named, n.ID) })
 		for _, n := range sure {
 			if (goesOn || len(sure) > f.Replicas/2) && lineages[n.Group].has(n.term) {
@@ -118,7 +119,7 @@ func (s *Status) requireUnsure(nodes []int) error {
 }
 
 // requireAbsent refuses a group with a node that gives no report, though its host is there.
-// That node may be sure, and could then take a named node's place in the election.
+// That node may be sure, and in an earlier release's store it could then take a named node's place in the election.
 func (s *Status) requireAbsent(group []Node) error {
 	for _, n := range group {
 		if s.reports[n.Host] != nil {

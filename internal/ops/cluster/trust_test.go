@@ -1,14 +1,15 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
@@ -115,13 +116,54 @@ func TestASureNodeThatReturnsDuringTrustLeavesTheNamedNodesWrites(t *testing.T) 
 	tool, trusted := must(Open(f.Dir)), make(chan error, 1)
 	go func() { trusted <- tool.Trust(t.Context(), []int{0, 1}) }()
 	eventually(t, "the empty node was sure", func() bool { return f.Status(t.Context()).Nodes[1].Vars["sure"] == true })
-	succeed(t, f.Start(2))
-	succeed(t, <-trusted)
-	var wrong error
-	if must(connect(t, f).Exists(t.Context(), "k").Result()) == 0 {
-		wrong = errors.New("a key that a named node held is gone")
+	// The second time, its disk is in the new era, and it has been killed.
+	for range 2 {
+		succeed(t, f.Start(2))
+		eventually(t, "it was in the new era", func() bool { return f.Status(t.Context()).Nodes[2].term >= runTerms })
+		time.Sleep(4 * time.Second) // a node that has just started waits 3 s before it runs for election
+		if f.Status(t.Context()).Serving > 0 {
+			break
+		}
+		kill(t, f, 2)
 	}
-	known.Issue(t, "trust-loses-a-named-nodes-writes", wrong)
+	// A restart ends the drain.
+	kill(t, f, 0)
+	succeed(t, f.Start(0), <-trusted)
+	expect(t, connect(t, f), "exists k", "1")
+}
+
+func kill(t *testing.T, f *Folder, node int) {
+	t.Helper()
+	succeed(t, syscall.Kill(f.Status(t.Context()).Nodes[node].Pid, syscall.SIGKILL))
+	eventually(t, "it was gone", func() bool { return !f.Running(node) })
+}
+
+// The node that is sure already needs an order too, or it would not count in the new era.
+func TestTrustOpensAGroupWithASureNode(t *testing.T) {
+	f := staleSureNode(t)
+	kill(t, f, 1)
+	kill(t, f, 0)
+	succeed(t, f.Start(0), f.Start(2))
+	eventually(t, "one of two was sure", func() bool {
+		s := f.Status(t.Context())
+		return s.Nodes[0].Unsure && len(sureNodes(s.Nodes)) == 1 && s.requireAbsent(s.Nodes) == nil
+	})
+	succeed(t, f.Trust(t.Context(), []int{0}))
+	expect(t, connect(t, f), "exists k", "1")
+}
+
+// Each group stands for a run that reaches only emptied disks, from a folder that knows of no other.
+func TestUnconnectedRunsBeginDifferentEras(t *testing.T) {
+	f := &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}}
+	groups := make([]int, eraTags)
+	for g := range groups {
+		groups[g] = g
+	}
+	var wrong error
+	if eras := slices.Compact(slices.Sorted(maps.Values(must(f.beginEras(nil, groups))))); len(eras) < len(groups) {
+		wrong = fmt.Errorf("%d runs began only %d eras", len(groups), len(eras))
+	}
+	known.Issue(t, "two-unconnected-trusts-can-draw-one-era", wrong)
 }
 
 // A node is away while its group gives up writes that it holds, in later terms than any other node remembers.

@@ -47,6 +47,7 @@ func TestEachMistakeBreaksAPromise(t *testing.T) {
 		{"EveryNamedNodeIsTrusted", "trust", trust, "NamedWritesAreKept"},
 		{"SureNodesAreNotCounted", "trust", trust, "NamedWritesAreKept"},
 		{"AnyNodeMayBeLeftOut", "trust", trust, "NamedWritesAreKept"},
+		{"AReturningNodeStaysSure", "trust", trust, "NamedWritesAreKept"},
 		{"OnlyNamesLinkEras", "eras", one, "NoRunIsRefused"},
 		{"AnUnfinishedEraIsAParent", "eras", one, "UnfinishedRunsLeaveNoNodeBehind"},
 		{"AKnownEraFollowsAnyOther", "eras", two, "TheHigherLogIsTheLater"},

@@ -131,6 +131,16 @@ var assorted = []Plant{
 		Config: "trust.cfg",
 	},
 	{
+		Name:   "an-era-is-entered-sure",
+		Edits:  []Edit{{`else if (sure /\ IsLaterRun(m.term, term))`, "else if (FALSE)"}},
+		Config: "eras.cfg",
+	},
+	{
+		Name:   "an-era-is-entered-with-an-armed-witness",
+		Edits:  []Edit{{"boot[self] := FALSE;", ""}},
+		Config: "eras.cfg",
+	},
+	{
 		Name: "second-trust-votes-for-any-log",
 		Edits: []Edit{{
 			`applied = Hollow \/ UpToDate`,

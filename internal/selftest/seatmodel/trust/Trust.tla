@@ -3,7 +3,8 @@
 (* wins an election against another has all its acknowledged writes. 0 is a  *)
 (* disk that has never had a leader. A sure majority elects a node whose log *)
 (* is as high as each of theirs, and the leader overwrites all the others.   *)
-(* A node that gives the tool no answer is taken to stay away until then.    *)
+(* A node that gives the tool no answer may come back, sure, at any time.    *)
+(* It is unsure once it is in the era of a run that gave it no order.        *)
 EXTENDS Integers, FiniteSets
 
 CONSTANTS Nodes, Runs
@@ -18,13 +19,14 @@ Majority == Nodes \div 2 + 1
         \* The nodes are alike, so their logs are in order.
         log \in {f \in [Node -> 0..2] : \A n \in 2..Nodes : f[n - 1] <= f[n]},
         present \in SUBSET Node,
-        sure \in {nodes \in SUBSET present : Cardinality(nodes) < Majority},
+        sure \in {nodes \in SUBSET Node : Cardinality(nodes) < Majority},
         orders = {},     \* yet to be given
+        era = [n \in Node |-> 0],
         promised = {},   \* named in a run that was not refused
         leader = 0, runs = 0;
 
     define {
-        Room == Majority - (IF Plant = "SureNodesAreNotCounted" THEN 0 ELSE Cardinality(sure))
+        Room == Majority - (IF Plant = "SureNodesAreNotCounted" THEN 0 ELSE Cardinality(sure \cap present))
         Choices(named) ==
             IF Plant = "EveryNamedNodeIsTrusted" THEN {named}
             ELSE IF Cardinality(named) <= Room THEN {named}
@@ -41,10 +43,11 @@ Majority == Nodes \div 2 + 1
             either with (named \in SUBSET (present \ sure) \ {{}}, chosen \in Choices(named)) {
                 await orders = {} /\ runs < Runs;
                 runs := runs + 1;
-                orders := chosen;
+                orders := chosen \cup (sure \cap present);
                 promised := promised \cup named;
             } or with (n \in orders) {
                 sure := sure \cup {n};
+                era[n] := runs;
                 orders := orders \ {n};
             };
         };
@@ -52,9 +55,15 @@ Majority == Nodes \div 2 + 1
 
     process (Group = "group") {
     elect:
-        with (n \in sure) {
-            await Cardinality({v \in sure : log[v] <= log[n]}) >= Majority;
-            leader := n;
+        while (leader = 0) {
+            either with (n \in Node, e \in 0..runs) {
+                await Cardinality({v \in sure : era[v] = e /\ log[v] <= log[n]}) >= Majority;
+                leader := n;
+            } or with (n \in sure, m \in Node) {
+                await era[n] < era[m];
+                era[n] := era[m];
+                if (Plant # "AReturningNodeStaysSure") { sure := sure \ {n}; };
+            };
         };
     }
 }
