@@ -88,7 +88,10 @@ func (e *eviction) isOver(room int64) bool {
 func (d *duty) mayStart() bool {
 	room := d.spareMemory().room
 	e := d.evicted.Load()
-	isDue := time.Now().After(d.startAt) && (e == nil || e.isOver(room))
+	isDue := time.Now().After(d.startAt)
+	if e != nil {
+		isDue = e.isOver(room) // the pause is for workers that fail
+	}
 	switch {
 	case room < leastMemory:
 		d.report.Problem = noMemory

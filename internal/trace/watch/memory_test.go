@@ -26,7 +26,6 @@ func (d *duty) evict(size, room int64, ago time.Duration) {
 	d.left.room = room
 	d.evicted.Store(&eviction{d.left, size, time.Now().Add(-ago)})
 	d.ended(nil)
-	d.startAt = time.Time{}
 }
 
 func TestAnEvictedWorkerStartsAgainOnceItHasMoreRoom(t *testing.T) {
@@ -54,20 +53,16 @@ func TestAnEvictedWorkerStartsAgainOnceItHasMoreRoom(t *testing.T) {
 
 func TestAnEvictedWorkerWaitsOnlyForRoom(t *testing.T) {
 	d := evictedDuty(t)
-	d.left.room = 90 * mib
-	d.evicted.Store(&eviction{d.left, 100 * mib, time.Now()})
-	d.ended(nil)
-	if wait := time.Until(d.startAt); wait > firstPause {
-		t.Fatalf("it is to wait %v, whatever the room", wait)
-	}
-	time.Sleep(firstPause)
-	for _, c := range []struct {
-		room    int64
-		problem string
-	}{{0, "leave no memory"}, {100*mib - 1, "given up its 100 MiB"}, {100*mib + 1, ""}} {
-		d.left.room = c.room
-		if starts := d.mayStart(); starts != (c.problem == "") || starts != (d.report.Problem == "") || !strings.Contains(d.report.Problem, c.problem) {
-			t.Errorf("%+v: it starts: %t, and says %q", c, starts, d.report.Problem)
+	for i := range 8 {
+		d.evict(100*mib, 90*mib, 0)
+		for _, c := range []struct {
+			room    int64
+			problem string
+		}{{0, "leave no memory"}, {100*mib - 1, "given up its 100 MiB"}, {100*mib + 1, ""}} {
+			d.left.room = c.room
+			if starts := d.mayStart(); starts != (c.problem == "") || starts != (d.report.Problem == "") || !strings.Contains(d.report.Problem, c.problem) {
+				t.Errorf("after eviction %d, with %+v: it starts: %t, and says %q", i+1, c, starts, d.report.Problem)
+			}
 		}
 	}
 }
