@@ -76,6 +76,17 @@ func TestAPlainRecordingOfTheReleaseStillPasses(t *testing.T) {
 	}
 }
 
+// Each of three nodes broadcasts 100 numbers. That release left them idle, with full boxes and outboxes.
+func TestNodesThatAFullOutboxStoppedInAReleasePassAndGoOn(t *testing.T) {
+	t.Parallel()
+	c := unpackRelease(t, "testdata/relay-513a21a5.tar.gz")
+	c.verify()
+	instep(t, 0, "up", design(t, filepath.Join(c.Dir, "design")), "--dir", c.Dir, "--unchecked")
+	c.awaitShown("pc", "Done", "Done", "Done")
+	c.awaitShown("got", "200", "200", "200")
+	c.verify()
+}
+
 func TestMessagesForAThreadThatIsDoneHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
 	c := up(t, design(t, "testdata/threads"), "--unchecked")

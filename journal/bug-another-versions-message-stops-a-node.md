@@ -19,3 +19,4 @@ Logs now leave it out, which `TestLogsDoNotStoreWhatALinkExpects` in `disk/recor
 
 **Cost.** While two versions run, each message between them is copied and read once more. A version that an earlier release built has no limits in its schema.
 The model then cannot see them, and that version's own nodes can still be stopped: bring the release first, with an unchanged design.
+`TestAValueForWhichAReleasesVersionHasNoRoomIsFound` in `checker/mixed` shows the pass, and is expected to fail.

@@ -12,4 +12,4 @@ and the node goes on from that step after `instep upgrade --stop`. A step that s
 **Test.** `TestALetterThatIsTooLargeDoesNotStayInTheOutbox` in `e2e`, and `TestALargeMessageFailsOnlyAStepThatIsTaken` in `runtime/node`.
 
 **Cost.** Each letter of a durable design is encoded once more. The limit stays, less 64 bytes for the envelope, so a design that takes the same step again fails again.
-A letter that an earlier version has stored still stops its courier.
+A letter that an earlier version has stored still stops its courier, as the expected failure `TestALetterThatAReleaseStoredDoesNotStopItsSender` in `e2e` shows with a folder of 262fd4c.

@@ -110,6 +110,9 @@ type Role struct {
 	Steps []Step `json:"steps"` // an event names its step by index
 	// HasCourier says that the last id of each of its nodes is a courier's; see Couriers.
 	HasCourier bool `json:"has_courier,omitempty"`
+	// WaitsByLetter says that a full outbox stops only the branches with a letter for it.
+	// In earlier releases it stopped all of a step that might send.
+	WaitsByLetter bool `json:"waits_by_letter,omitempty"`
 }
 
 // Node is one member of a group. Runtimes and recordings name it by index.

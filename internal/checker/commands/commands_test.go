@@ -1,6 +1,7 @@
 package commands_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"instep/internal/checker/commands"
 	"instep/internal/compile/build"
 	"instep/internal/model/project"
+	"instep/internal/selftest/known"
 )
 
 func must[T any](v T, err error) T {
@@ -95,4 +97,16 @@ func TestBuildRefusesACommandThatFailsAStep(t *testing.T) {
 			requireSaid(t, err, want)
 		})
 	}
+}
+
+func TestBuildRefusesACommandThatFailsAStepOnOneValue(t *testing.T) {
+	p := edited(t, "testdata/lockers", command("RENT n:int(1..100)", `[op |-> "rent", n |-> n]`),
+		[3]string{"lockers.tla", `assert r.body.op = "rent";`, `assert r.body.op = "rent" /\ r.body.n # 57;`})
+	var wrong error
+	if _, err := build.Source(t.Context(), build.Options{Project: p}); err == nil {
+		wrong = errors.New("the design is built, though RENT 57 fails its step")
+	} else {
+		requireSaid(t, err, "`RENT 57`")
+	}
+	known.Issue(t, "a-changed-command-stops-a-group-for-good", wrong)
 }

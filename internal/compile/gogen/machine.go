@@ -57,9 +57,11 @@ func inOrder(methods []declared) (decls []tree.Decl) {
 }
 
 func (g *generator) newMachine(role *types.Role) *machine {
+	hasCourier := role.Processes[len(role.Processes)-1].Beside != nil
 	m := &machine{
-		generator: g, role: role, name: g.globals.fresh(upper(role.Name)), described: schema.Role{Name: role.Name, HasCourier: role.Processes[len(role.Processes)-1].Beside != nil},
-		node: newVar("n").Deref(), tx: newVar("tx"), members: newNamer("index", "decoder"),
+		generator: g, role: role, name: g.globals.fresh(upper(role.Name)),
+		described: schema.Role{Name: role.Name, HasCourier: hasCourier, WaitsByLetter: hasCourier},
+		node:      newVar("n").Deref(), tx: newVar("tx"), members: newNamer("index", "decoder"),
 		fields: map[*types.Var]string{}, flushing: map[*types.Var]string{}, flushed: map[*types.Var]string{},
 		selves: map[*types.Process]string{}, labels: map[*types.Process]string{},
 		bits: map[*types.Var]goExpr{}, stepNames: map[stepKey]goExpr{}, methods: map[string]string{},

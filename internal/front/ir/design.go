@@ -180,6 +180,8 @@ type Step struct {
 	// Sites counts the Either, Choose, Read and Write statements in Body, which
 	// are numbered in source order. Those inside a Model are not counted.
 	Sites int
+	// Room has, for each mailbox to which a plain process's step may add, the condition that none of its outboxes is full.
+	Room []*Expr
 }
 
 // View is one ref parameter of an instance, with a mapping macro on it.

@@ -85,17 +85,18 @@ func (n *network) addByCourier(name, init string) *ir.Var {
 // scriptOn begins a script about b for a step of the design's process p.
 func (n *network) scriptOn(b *mailbox, p *ir.Process) *script {
 	mine := n.bySelf(p, func(in instance) value.Value { return n.courierOf(in.node) })
-	return b.about(n.script()).with("self", named(p.Self)).with("mine", mine).with("own", n.own(b, p)).with("outbox", whole(n.outboxes[b]))
+	return b.about(n.script()).with("self", named(p.Self)).with("mine", mine).with("own", n.own(b, p)).
+		with("outbox", whole(n.outboxes[b])).with("capacity", number(b.capacity()))
 }
 
 func (n *network) adaptSteps(p *ir.Process) {
 	for _, step := range p.Steps {
 		for _, b := range n.boxes {
-			s := n.scriptOn(b, p).with("capacity", number(b.capacity()))
+			s := n.scriptOn(b, p)
 			adds := b.isAddedTo(step.Body)
 			if adds {
 				step.Body = n.dispatching(step.Body, b, p)
-				s.await(`\A c \in couriers : Len(outbox[c]) < capacity`)
+				step.Room = append(step.Room, s.expr(allHaveRoom))
 			}
 			// Other nodes' messages are in sight of a reader only where all have one box.
 			if adds || b.route == byAddress && b.touches[step] {
@@ -187,8 +188,8 @@ func (b *mailbox) isAssignedBy(s ir.Stmt) bool {
 	return ok && assign.Var == b.v
 }
 
-// eachForeignSlot repeats body for each slot of another node, or of none, with the names key and courier.
-func (n *network) eachForeignSlot(s *script, b *mailbox, body func(*script)) {
+// withSlots gives s the names keys and owners: each slot's key, and the courier of its node.
+func (n *network) withSlots(s *script, b *mailbox) *script {
 	var keys, couriers []value.Value
 	for _, slot := range b.slots {
 		courier := value.Int(int64(n.nobody))
@@ -198,16 +199,23 @@ func (n *network) eachForeignSlot(s *script, b *mailbox, body func(*script)) {
 		keys = append(keys, slot.key)
 		couriers = append(couriers, courier)
 	}
-	if len(keys) == 0 {
+	return s.with("keys", literal(tuple(keys))).with("owners", literal(tuple(couriers)))
+}
+
+// eachForeignSlot repeats body for each slot of another node, or of none, with the names key and courier.
+func (n *network) eachForeignSlot(s *script, b *mailbox, body func(*script)) {
+	if len(b.slots) == 0 {
 		return
 	}
-	s.with("keys", literal(tuple(keys))).with("owners", literal(tuple(couriers)))
-	s.each("i", len(keys), func(s *script) {
+	n.withSlots(s, b).each("i", len(b.slots), func(s *script) {
 		s.let("key", "keys[i]")
 		s.let("courier", "owners[i]")
 		s.when("courier # mine", body)
 	})
 }
+
+// allHaveRoom is the text that says that no outbox is full.
+const allHaveRoom = `\A c \in couriers : Len(outbox[c]) < capacity`
 
 // dispatch moves to the outbox what a step has added for other nodes. A set that only grows keeps
 // it too, so that a step which sends the same message again changes nothing and lets its node rest.
@@ -216,17 +224,9 @@ func (n *network) dispatch(s *script, b *mailbox) {
 	if b.route == toAll {
 		s.let("added", `mail \ before`)
 	}
+	n.awaitRoom(s, b)
 	n.eachForeignSlot(s, b, func(s *script) {
-		switch {
-		case b.to != nil:
-			s.with("part", b.part(s, "added", "to = key")).let("box", "part")
-		case b.route == toAll:
-			s.let("box", "added")
-		case b.grows():
-			s.let("box", b.box("key")+` \ `+strings.Replace(b.box("key"), "mail", "before", 1))
-		default:
-			s.let("box", b.box("key"))
-		}
+		s.with("outgoing", b.outgoing(s)).let("box", "outgoing")
 		s.when("~("+b.kind.isEmpty+")", func(s *script) {
 			s.when(`courier \in couriers`, func(s *script) {
 				s.assign("outbox[courier]", "Append(outbox[courier], "+b.letter()+")")
@@ -239,6 +239,34 @@ func (n *network) dispatch(s *script, b *mailbox) {
 	if b.route == byAddress {
 		n.keepOwn(s, b)
 	}
+}
+
+// awaitRoom makes a step wait if it has a letter for a node whose outbox is full. Other branches, which may empty the node's
+// own box, go on. It comes before all the step's letters, which may be more than the capacity, and since a loop cannot wait.
+func (n *network) awaitRoom(s *script, b *mailbox) {
+	if len(b.slots) == 0 {
+		return
+	}
+	s.add(s.nested(func(s *script) {
+		i := n.withSlots(s, b).bind("i")
+		s.with("key", s.expr("keys[i]")).with("courier", s.expr("owners[i]")).with("box", b.outgoing(s))
+		waits := s.expr(`courier # mine /\ courier \in couriers /\ Len(outbox[courier]) >= capacity /\ ~(` + b.kind.isEmpty + ")")
+		s.with("waiting", filter(i, operation(ir.OpRange, number(1), number(len(b.slots))), waits))
+		s.await("IF " + allHaveRoom + " THEN TRUE ELSE waiting = {}")
+	})...)
+}
+
+// outgoing is what a step has added for the slot at key.
+func (b *mailbox) outgoing(s *script) *ir.Expr {
+	switch {
+	case b.to != nil:
+		return b.part(s, "added", "to = key")
+	case b.route == toAll:
+		return s.expr("added")
+	case b.grows():
+		return s.expr(b.box("key") + ` \ ` + strings.Replace(b.box("key"), "mail", "before", 1))
+	}
+	return s.expr(b.box("key"))
 }
 
 // letter is the text of the letter with box, for the slot at key.

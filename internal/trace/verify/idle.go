@@ -6,6 +6,7 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/ir"
+	"instep/internal/front/value"
 	"instep/internal/model/layout"
 	"instep/internal/trace/replay"
 )
@@ -43,7 +44,7 @@ func (p *prospects) checkIdle() {
 		labels := []string{p.engine.Label(process)}
 		for i := 0; i < len(labels); i++ {
 			at := slices.IndexFunc(process.Steps, func(s *ir.Step) bool { return s.Label == labels[i] })
-			if at < 0 {
+			if at < 0 || p.waitedWhole(process.Steps[at]) {
 				continue
 			}
 			p.probe(process.Steps[at]).Run(false, func(way replay.Way) {
@@ -57,6 +58,15 @@ func (p *prospects) checkIdle() {
 			})
 		}
 	}
+}
+
+// waitedWhole reports whether an earlier release built the node, and a full outbox kept it from every branch of a step.
+func (p *prospects) waitedWhole(step *ir.Step) bool {
+	s := p.model.schema
+	return !s.Roles[s.Nodes[p.index].Role].WaitsByLetter && slices.ContainsFunc(step.Room, func(room *ir.Expr) bool {
+		v, err := p.engine.Value(room)
+		return err == nil && value.Equal(v, value.False)
+	})
 }
 
 // effectOf says one thing that a way does beyond moving its label, or gives "".
