@@ -85,12 +85,13 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 		return nil, err
 	}
 	f.relieve(ctx, leaving)
-	if err := f.edit(func(c *deploy.Cluster) error { return r.move(c, addresses) }); err != nil {
-		return nil, err
-	}
 	// A machine that an earlier run has moved may have started since.
 	present := slices.DeleteFunc(f.allHosts(), func(h int) bool { return slices.Contains(leaving, h) })
-	r.judge(f, staying, f.tell(ctx, present))
+	failed, err := f.publish(ctx, present, func(c *deploy.Cluster) error { return r.move(c, addresses) })
+	if err != nil {
+		return nil, err
+	}
+	r.judge(f, staying, failed)
 	if len(r.awaited) > 0 {
 		return r, nil
 	}

@@ -93,12 +93,31 @@ func (f *Folder) refuseReplacedFolder(next *deploy.Cluster) error {
 		"    hint: run this on a machine that stays", f.Dir, strings.Join(f.machinesOf(own), ", "))
 }
 
-// tell offers the folder's roster to hosts, and gives those that do not answer with the same content.
-func (f *Folder) tell(ctx context.Context, hosts []int) map[int]error {
-	offer := f.Roster()
+// publish changes the roster on some hosts, and gives those that do not confirm. The folder takes the change only once
+// a host has it. Otherwise its numbers could outrun the cluster's, and it would later overrule changes that it has never seen.
+func (f *Folder) publish(ctx context.Context, hosts []int, change func(*deploy.Cluster) error) (failed map[int]error, _ error) {
+	next := *f.Cluster
+	if err := change(&next); err != nil {
+		return nil, err
+	} else if _, err := f.With(next.Roster()); err != nil {
+		return nil, err
+	}
+	failed = f.tell(ctx, hosts, &next)
+	if len(failed) == len(hosts) && len(hosts) > 0 {
+		return nil, fmt.Errorf("%w: none is known to have taken the change: %w", ErrUnconfirmed, firstError(failed))
+	}
+	if _, err := f.Adopt(next.Roster()); err != nil {
+		return nil, err
+	}
+	return failed, f.reload()
+}
+
+// tell offers a cluster's roster to hosts, and gives those that do not answer with the same content.
+func (f *Folder) tell(ctx context.Context, hosts []int, c *deploy.Cluster) map[int]error {
+	offer := c.Roster()
 	return admin.Each(hosts, func(host int) error {
 		held, err := f.admin.Exchange(ctx, host, offer)
-		if err == nil && !f.Shares(held) {
+		if err == nil && !c.Shares(held) {
 			return fmt.Errorf("host %d: %w", host, errOtherContent)
 		}
 		return err

@@ -152,7 +152,7 @@ func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster)
 		} else if slices.ContainsFunc(held, func(r deploy.Roster) bool { return r.Credentials == nil }) {
 			return errors.New("the cluster runs an earlier release, which cannot rotate; update it with \"instep up\" or \"instep plan\" first")
 		}
-		err = f.edit(func(c *deploy.Cluster) error {
+		failed, err := f.publish(ctx, f.allHosts(), func(c *deploy.Cluster) error {
 			before := *c
 			err := step(c)
 			if c.Password != before.Password || c.LastPassword != before.LastPassword || c.TLS != before.TLS {
@@ -163,7 +163,7 @@ func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster)
 		})
 		if err != nil {
 			return err
-		} else if err := f.unconfirmed(f.tell(ctx, f.allHosts())); err != nil {
+		} else if err := f.unconfirmed(failed); err != nil {
 			return err
 		}
 	}

@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"instep/internal/engine/process/deploy"
 )
@@ -32,7 +35,7 @@ func TestTwoTriesOfARotationEndInOnePassword(t *testing.T) {
 	}
 	password := f.file(0).Password
 	f.start(2)
-	if failed := f.file(0).tell(t.Context(), []int{2}); failed[2] == nil {
+	if failed := f.file(0).tell(t.Context(), []int{2}, f.file(0).Cluster); failed[2] == nil {
 		t.Error("a host with another password confirmed")
 	}
 	succeed(t, f.file(0).RotatePassword(t.Context(), ""))
@@ -46,7 +49,7 @@ func TestTwoTriesOfARotationEndInOnePassword(t *testing.T) {
 func TestAPasswordThatReachedNoHostYieldsToOneThatDid(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3)
-	succeed(t, f.edit(func(c *deploy.Cluster) error { // as a rotation that was killed at once leaves it
+	succeed(t, f.edit(func(c *deploy.Cluster) error { // as an earlier release leaves it, if it is killed at once
 		c.Revision, c.Rotation, c.Password, c.LastPassword = 2, 1, "unsent", "first"
 		return nil
 	}))
@@ -69,7 +72,7 @@ func TestAnEarlierCopyOfTheFileBringsNoPasswordBack(t *testing.T) {
 	if now, _ := get(f.Folder, 0, "GET", "/metrics", "second"); old != 401 || now != 200 {
 		t.Errorf("the old password gets %d, and the new %d", old, now)
 	}
-	if failed := f.tell(t.Context(), []int{0}); len(failed) > 0 || f.file(0).Password != "second" {
+	if failed := f.tell(t.Context(), []int{0}, f.Cluster); len(failed) > 0 || f.file(0).Password != "second" {
 		t.Errorf("the file was not put right: %v", failed)
 	}
 }
@@ -122,5 +125,70 @@ func TestNoAuthorityKeyIsKeptInTheFolder(t *testing.T) {
 	t.Setenv(KeysVariable, filepath.Join(f.Dir, ".config", "keys"))
 	if err := f.RotateAuthority(t.Context()); err == nil || exists(filepath.Join(f.Dir, ".config")) {
 		t.Error(err)
+	}
+}
+
+// interrupted runs a command that gets Ctrl-C while it waits for a machine that hangs.
+func (f *fleet) interrupted(m int, command func(context.Context) error) {
+	pid := f.Status(f.t.Context()).reports[m].Pid
+	succeed(f.t, syscall.Kill(pid, syscall.SIGSTOP))
+	defer func() { succeed(f.t, syscall.Kill(pid, syscall.SIGCONT)) }()
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+	defer cancel()
+	if err := command(ctx); !errors.Is(err, ErrUnconfirmed) {
+		f.t.Errorf("the interrupted command gave %v", err)
+	}
+}
+
+func TestInterruptedRotationsBringNoPasswordBack(t *testing.T) {
+	t.Setenv(KeysVariable, t.TempDir())
+	f := newFleet(t, 3, "peers")
+	succeed(t, f.RotateCertificate(t.Context()))
+	for range 3 {
+		f.interrupted(2, f.RotateCertificate)
+	}
+	succeed(t, f.file(0).RotatePassword(t.Context(), "second"), f.file(0).FinishRotation(t.Context()))
+	succeed(t, f.RotateCertificate(t.Context()))
+	for m := range 3 {
+		if file := f.file(m); file.Accepts("first") || !file.Accepts("second") {
+			t.Errorf("machine %d has %q and %q", m, file.Password, file.LastPassword)
+		}
+	}
+}
+
+func TestARotationDoesNotCarryOutAnAbandonedReplacement(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.interrupted(2, func(ctx context.Context) error {
+		_, err := f.Replace(ctx, map[string]string{"m2": loopback()})
+		return err
+	})
+	if err := f.RotatePassword(t.Context(), "second"); err != nil || f.file(0).Replacements() != 0 {
+		t.Errorf("%v, and %d hosts are replaced", err, f.file(0).Replacements())
+	}
+}
+
+func TestTwoTriesWithDifferentCertificatesEndInOne(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "clients")
+	issue := func() *deploy.Pair {
+		return new(must(deploy.Certify(must(deploy.NewAuthority("own")), "store.example:1")))
+	}
+	one, other := issue(), issue()
+	f.stop(0, 1)
+	first := f.file(2).ShowClients(t.Context(), one, "store.example")
+	f.stop(2)
+	f.start(0)
+	f.start(1)
+	second := f.file(0).ShowClients(t.Context(), other, "store.example")
+	if !errors.Is(first, ErrUnconfirmed) || !errors.Is(second, ErrUnconfirmed) {
+		t.Fatal(first, second)
+	}
+	f.start(2)
+	succeed(t, f.file(0).ShowClients(t.Context(), other, "store.example"))
+	for m := range 3 {
+		if f.file(m).TLS.Cert != other.Cert {
+			t.Errorf("machine %d shows another certificate", m)
+		}
 	}
 }
