@@ -22,7 +22,10 @@ import (
 	"instep/internal/engine/process/versions"
 )
 
-const maxAdminBody = 128 << 20 // a version of a design, with its binary
+const (
+	maxAdminBody   = 128 << 20 // a version of a design, with its binary
+	maxAdminHeader = 24 << 10  // the longest password, in base64
+)
 
 func (s *server) openAdmin() error {
 	c := s.config.Cluster
@@ -58,9 +61,12 @@ func (s *server) openAdmin() error {
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	conns := &adminConns{places: map[net.Conn]*list.Element{}}
-	web := &http.Server{Handler: s.withProbes(guard(c, mux)), ConnState: conns.track, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+	web := &http.Server{Handler: s.withProbes(guard(c, mux)), ConnState: conns.track, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxAdminHeader,
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug)}
-	s.closers = append(s.closers, func() { _ = web.Close() })
+	// Another host of the machine may save a new secret that this one is never told.
+	tending, stop := context.WithCancel(context.Background())
+	go s.machine.Tend(tending, func() { s.streams.review(s.machine.Cluster) })
+	s.closers = append(s.closers, stop, func() { _ = web.Close() })
 	go func() {
 		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			s.config.Log.Error("the admin endpoint stopped", "reason", err)

@@ -39,7 +39,7 @@ func (s *server) handleChecking(mux *http.ServeMux) {
 	c := s.machine.Cluster
 	mux.Handle("POST "+mirror.FilesPath, mirror.FilesHandler(mirror.Files(c)))
 	if s.source != nil {
-		mux.Handle("POST "+mirror.StreamPath, s.source)
+		mux.Handle("POST "+mirror.StreamPath, s.streams.serve(s.source))
 	}
 	mux.Handle("POST "+admin.ReportPath, endpoint(func(_ context.Context, r verdict.Report) (bool, error) {
 		return verdict.Offer(c, &r)

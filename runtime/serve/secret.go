@@ -22,6 +22,7 @@ func (s *server) handleSecret(mux *http.ServeMux) error {
 		}
 		// Links, hints and this endpoint follow the file.
 		_, err = s.machine.Edit(func(file *deploy.Cluster) error { return file.TakeSecret(secret, c.Stage) })
+		s.streams.review(s.machine.Cluster)
 		return err == nil, err
 	}))
 	return nil

@@ -63,6 +63,8 @@ type server struct {
 
 	memory *budget.Gauge
 	source *mirror.Source // nil if nobody reads the log
+	// streams is those of the log to keepers.
+	streams lasting
 
 	clientNet netio.Net
 	seats     *quota.Clients

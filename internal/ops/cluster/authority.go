@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"crypto/sha256"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,7 +27,11 @@ func KeyFile(authority string) (string, error) {
 		}
 		dir = filepath.Join(config, "instep", "keys")
 	}
-	sum := sha256.Sum256([]byte(authority))
+	text := []byte(authority)
+	if block, _ := pem.Decode(text); block != nil {
+		text = pem.EncodeToMemory(block) // an editor may have changed the ends of its lines
+	}
+	sum := sha256.Sum256(text)
 	return filepath.Join(dir, fmt.Sprintf("authority-%x.key", sum[:8])), nil
 }
 

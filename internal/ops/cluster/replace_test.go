@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	logs "instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
@@ -280,4 +283,56 @@ func TestADeadReplacementOfWhichNoPeerHasANoteIsNotSaidToBeFenced(t *testing.T) 
 		wrong = fmt.Errorf("replace said: %v", r)
 	}
 	known.Issue(t, "a-dead-replacements-address-is-said-to-be-fenced", wrong)
+}
+
+func TestAReplacedMachinesStreamOfALogEnds(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "peers")
+	subscribe := func(from *Folder) (ended <-chan struct{}) {
+		conn, _, err := from.admin.Stream(t.Context(), 0, logs.StreamPath, must(json.Marshal(logs.Request{Slots: []int{0}})))
+		succeed(t, err)
+		go func() {
+			for json.NewEncoder(conn).Encode(logs.Advice{}) == nil {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}()
+		closed := make(chan struct{})
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			close(closed)
+		}()
+		return closed
+	}
+	lasts := func(ended <-chan struct{}, wait time.Duration) bool {
+		select {
+		case <-ended:
+			return false
+		case <-time.After(wait):
+			return true
+		}
+	}
+	old := subscribe(f.file(2))
+	if succeed(t, f.RotatePassword(t.Context(), ""), f.FinishRotation(t.Context())); !lasts(old, 1500*time.Millisecond) {
+		t.Fatal("a stream ended for a new password")
+	}
+	f.stop(2)
+	must(f.Replace(t.Context(), map[string]string{"m2": loopback()}))
+	if lasts(old, 5*time.Second) {
+		t.Error("the old machine still gets the log")
+	}
+	if !lasts(subscribe(f.file(1)), 1500*time.Millisecond) {
+		t.Error("a machine that stays lost its new stream")
+	}
+}
+
+func TestANewMachineGetsTheFileOfAuthorities(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "clients")
+	f.stop(2)
+	name := filepath.Join(f.folders[2].Dir, "ca.pem")
+	succeed(t, os.Remove(name))
+	f.start(2)
+	if text, err := os.ReadFile(name); string(text) != f.TLS.Authority {
+		t.Errorf("%q, %v", text, err)
+	}
 }

@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +14,8 @@ import (
 	"time"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/selftest/known"
+	"instep/internal/selftest/porttest"
 )
 
 func succeed(t *testing.T, errs ...error) {
@@ -190,5 +195,79 @@ func TestTwoTriesWithDifferentCertificatesEndInOne(t *testing.T) {
 		if f.file(m).TLS.Cert != other.Cert {
 			t.Errorf("machine %d shows another certificate", m)
 		}
+	}
+}
+
+func TestOtherLineEndsFindTheAuthoritysKey(t *testing.T) {
+	t.Setenv(KeysVariable, t.TempDir())
+	f := newFleet(t, 3, "clients", "peers")
+	succeed(t, f.RotateCertificate(t.Context()))
+	name := filepath.Join(f.folders[0].Dir, deploy.FileName)
+	succeed(t, deploy.WriteFile(name, bytes.ReplaceAll(must(os.ReadFile(name)), []byte("\n"), []byte("\r\n")), 0o600))
+	succeed(t, f.file(0).RotatePassword(t.Context(), ""), f.file(1).RotateCertificate(t.Context()))
+	// Earlier releases kept the key under the hash of the text that they wrote.
+	if sum := sha256.Sum256([]byte(f.TLS.Authority)); filepath.Base(must(KeyFile(f.TLS.Authority))) != fmt.Sprintf("authority-%x.key", sum[:8]) {
+		t.Error("the key has another name than before")
+	}
+}
+
+// endFirstPassword rotates it away, and gives machine 0's cluster file from before.
+func (f *fleet) endFirstPassword() (earlier *Folder) {
+	earlier = f.file(0)
+	succeed(f.t, f.RotatePassword(f.t.Context(), "second"), f.FinishRotation(f.t.Context()))
+	return earlier
+}
+
+func TestAHostThatCrashesOnAnEarlierFileStartsOnTheLatest(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "peers")
+	earlier := f.endFirstPassword()
+	f.stop(1, 2) // so that no other machine puts the file right
+	time.Sleep(2 * time.Second)
+	for range 3 {
+		pid := f.file(0).Pid(0)
+		succeed(t, syscall.Kill(pid, syscall.SIGSTOP), earlier.Save(), syscall.Kill(pid, syscall.SIGKILL))
+		var code int
+		eventually(t, "the host answered again", func() bool {
+			code, _ = get(f.Folder, 0, "GET", "/metrics", "first")
+			return code != 0
+		})
+		if code != 401 {
+			t.Fatalf("the ended password gets %d", code)
+		}
+	}
+}
+
+func TestAHostWithoutASupervisorPutsAnEarlierFileRight(t *testing.T) {
+	t.Parallel()
+	f := folder(t, *must(deploy.Place(deploy.Plan{Groups: 1, Replicas: 1, Layout: deploy.NodeLayout, Port: porttest.Reserve(t), Password: "first"})))
+	succeed(t, f.Found(""), f.Start(0))
+	eventually(t, "the host ran", func() bool { return f.Status(t.Context()).reports[0] != nil })
+	earlier := must(Open(f.Dir))
+	succeed(t, f.RotatePassword(t.Context(), "second"), f.FinishRotation(t.Context()), earlier.Save())
+	eventually(t, "the file was put right", func() bool { return !must(Open(f.Dir)).Accepts("first") })
+}
+
+func TestAMachineThatStartsOnAnEarlierFileRefusesAnEndedPassword(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "peers")
+	earlier := f.endFirstPassword()
+	f.stop(0, 1, 2)
+	succeed(t, earlier.Save())
+	f.start(0)
+	var wrong error
+	if code, _ := get(f.Folder, 0, "GET", "/metrics", "first"); code != 401 {
+		wrong = fmt.Errorf("the ended password gets %d", code)
+	}
+	known.Issue(t, "an-earlier-cluster-file-revives-a-password", wrong)
+}
+
+func TestTheLongestPasswordOpensTheMetrics(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "peers")
+	password := strings.Repeat("w", 16000)
+	succeed(t, f.RotatePassword(t.Context(), password))
+	if code, _ := get(f.Folder, 0, "GET", "/metrics", password); code != 200 {
+		t.Error(code)
 	}
 }

@@ -27,7 +27,7 @@ func (c *connection) Write(p []byte) (int, error) { return c.Writer.Write(p) }
 
 func (c *connection) Push() int { return c.push() }
 
-// ServeHTTP answers a Request, and then streams the log on that connection. The caller checks the token.
+// ServeHTTP answers a Request, and then streams the log on that connection until the request's context ends. The caller checks the token.
 func (s *Source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var request Request
 	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
@@ -56,7 +56,7 @@ func (s *Source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer func() { _ = out.Close() }()
 	text, _ := json.Marshal(grant) // its types cannot fail
 	if _, err := fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(text), text); err == nil {
-		stream.serve(conn, out.outlet)
+		stream.serve(r.Context(), conn, out.outlet)
 	}
 }
 
@@ -67,8 +67,8 @@ func beneathTLS(conn net.Conn) net.Conn {
 	return conn
 }
 
-// serve keeps the stream caught up until the connection fails. The keeper then sees that, and subscribes again.
-func (t *Stream) serve(conn net.Conn, out *outlet) {
+// serve keeps the stream caught up until the connection fails or ctx ends. The keeper then sees that, and subscribes again.
+func (t *Stream) serve(ctx context.Context, conn net.Conn, out *outlet) {
 	advice := json.NewDecoder(conn)
 	listen := func() bool {
 		var a Advice
@@ -81,15 +81,16 @@ func (t *Stream) serve(conn net.Conn, out *outlet) {
 	if !listen() || out.takeOver() != nil {
 		return
 	}
-	ctx, cancel := context.WithCancel(t.source.open)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer context.AfterFunc(t.source.open, cancel)()
 	context.AfterFunc(ctx, func() { _ = out.Close() })
 	go func() {
 		for listen() {
 		}
 		cancel()
 	}()
-	for out.drain() == nil {
+	for ctx.Err() == nil && out.drain() == nil {
 		isLive, err := t.CatchUp()
 		if err != nil {
 			return

@@ -44,11 +44,16 @@ func sign(c *deploy.Cluster, r *http.Request, challenge string, body []byte) {
 	r.Header.Set(signatureHeader, hex.EncodeToString(c.Prove(signed(r))))
 }
 
+// IsSigned reports whether a request was signed with a secret that the cluster accepts now.
+func IsSigned(c *deploy.Cluster, r *http.Request) bool {
+	signature, _ := hex.DecodeString(r.Header.Get(signatureHeader)) // a malformed one proves nothing
+	return c.IsProof(signature, signed(r))
+}
+
 // Guard passes the requests of the cluster's tools, of at most limit bytes, to next. If mayLook is not nil, it can let others pass too.
 func Guard(c *deploy.Cluster, limit int64, mayLook func(*http.Request) bool, next http.Handler) http.Handler {
 	issued := &challenges{prefix: rand.Text() + "-", spent: map[uint64]bool{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		signature, _ := hex.DecodeString(r.Header.Get(signatureHeader)) // a malformed one proves nothing
 		switch meant := r.Header.Get(ClusterHeader); {
 		case meant != "" && meant != c.ID:
 			http.Error(w, "the process at this address belongs to another cluster", http.StatusMisdirectedRequest)
@@ -56,7 +61,7 @@ func Guard(c *deploy.Cluster, limit int64, mayLook func(*http.Request) bool, nex
 			http.Error(w, "the caller's machine was replaced", http.StatusGone)
 		case r.URL.Path == challengePath:
 			w.Header().Set(challengeHeader, issued.next())
-		case c.IsProof(signature, signed(r)) && issued.spend(r.Header.Get(challengeHeader)):
+		case IsSigned(c, r) && issued.spend(r.Header.Get(challengeHeader)):
 			if err := readSigned(w, r, limit); err != nil {
 				http.Error(w, err.Error(), http.StatusBadRequest)
 				return
@@ -66,7 +71,7 @@ func Guard(c *deploy.Cluster, limit int64, mayLook func(*http.Request) bool, nex
 			next.ServeHTTP(w, r)
 		default:
 			reason := "the credentials are wrong or missing"
-			if len(signature) > 0 {
+			if r.Header.Get(signatureHeader) != "" {
 				reason += "; if a machine has been replaced since this folder was copied, take " + deploy.FileName + " from one that runs"
 			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="instep"`)

@@ -27,6 +27,8 @@ type watchedFile struct {
 	seen   os.FileInfo
 	latest *Cluster
 	least  edition // the highest that has been read
+	// setBack says that the file, when it was last read, had an earlier edition than that.
+	setBack bool
 }
 
 // read gives the last valid content, or nil if there has been none. An earlier edition than one that
@@ -48,12 +50,25 @@ func (w *watchedFile) read() *Cluster {
 	if _, unread := errors.AsType[*os.PathError](err); !unread {
 		w.seen = info
 	}
-	if err == nil && c.ID == w.id && !c.edition().lags(w.least) {
+	isOwn := err == nil && c.ID == w.id
+	w.setBack = isOwn && c.edition().lags(w.least)
+	if isOwn && !w.setBack {
 		w.least = c.edition()
 		c.TLS.file = w
 		w.latest = c
 	}
 	return w.latest
+}
+
+// isSetBack reports whether the file now has an earlier edition than one that has been read.
+func (w *watchedFile) isSetBack() bool {
+	if w == nil {
+		return false
+	}
+	w.read()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.setBack
 }
 
 // Current is the cluster as its file now has it.

@@ -20,6 +20,8 @@ import (
 const (
 	// FileName is the cluster file's name in a cluster folder.
 	FileName = "cluster.toml"
+	// authoritiesName is that of the file with the authorities that clients trust.
+	authoritiesName = "ca.pem"
 	// Version is the version of the cluster file's format.
 	Version = 1
 	// Slots is the number of hash slots that the groups divide among themselves.
@@ -209,13 +211,20 @@ func (c *Cluster) Text() ([]byte, error) { return toml.Marshal(c) }
 // It is for a new folder: Edit changes one that is in use.
 func (c *Cluster) Save() error {
 	text, err := c.Text()
-	if err == nil && c.TLS.Authority != "" {
-		err = WriteFile(filepath.Join(c.Dir, "ca.pem"), []byte(c.TLS.Trusted()), 0o600)
+	if err == nil {
+		err = c.saveAuthorities()
 	}
 	if err != nil {
 		return err
 	}
 	return WriteFile(filepath.Join(c.Dir, FileName), text, 0o600)
+}
+
+func (c *Cluster) saveAuthorities() error {
+	if c.TLS.Authority == "" {
+		return nil
+	}
+	return WriteFile(filepath.Join(c.Dir, authoritiesName), []byte(c.TLS.Trusted()), 0o600)
 }
 
 // WriteFile replaces a file so that a crash leaves either the old content or the new.

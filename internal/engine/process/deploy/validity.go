@@ -1,8 +1,12 @@
 package deploy
 
 import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -24,6 +28,9 @@ func (p Pair) CheckFor(names []string, now time.Time) error {
 	if err != nil {
 		return fmt.Errorf("those are not a certificate and its key: %w", err)
 	}
+	if isWeak(parsed.Leaf.PublicKey) {
+		return errors.New("clients would refuse the certificate's key as too short: RSA needs 2048 bits, and an elliptic curve 256")
+	}
 	for _, cert := range certificates(p.Cert) {
 		if now.After(cert.NotAfter) {
 			return fmt.Errorf("the certificate of %q expired at %v", cert.Subject, cert.NotAfter)
@@ -44,6 +51,17 @@ func (p Pair) CheckFor(names []string, now time.Time) error {
 		return fmt.Errorf("the certificate is not one for a server: %w", err)
 	}
 	return nil
+}
+
+// isWeak reports whether TLS libraries refuse a key, with their usual settings.
+func isWeak(key crypto.PublicKey) bool {
+	switch key := key.(type) {
+	case *rsa.PublicKey:
+		return key.Size() < 2048/8
+	case *ecdsa.PublicKey:
+		return key.Params().BitSize < 256
+	}
+	return false
 }
 
 // Expiries gives, for "clients" and "peers" if they are encrypted, when the first certificate that they need expires.

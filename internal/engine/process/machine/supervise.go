@@ -46,8 +46,12 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 			return err
 		}
 	}
+	if err := m.SupplyAuthorities(); err != nil {
+		log.Warn("cannot write ca.pem", "reason", err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var keepers sync.WaitGroup
+	keepers.Go(func() { m.Tend(ctx, func() {}) })
 	// The checker stops last, so that it gets the ends of the logs.
 	checking, stopChecking := context.WithCancel(context.WithoutCancel(ctx))
 	var checker sync.WaitGroup
@@ -87,6 +91,11 @@ func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Lo
 			return
 		}
 		started := time.Now()
+		if err := m.Mend(); err != nil {
+			retry = nextRetry(retry, started)
+			log.Error("not starting a host on an earlier cluster file", "host", host, "reason", err)
+			continue
+		}
 		p, err := m.Start(host, append([]string{"--generation", strconv.Itoa(m.Hosts[host].Generation)}, args...)...)
 		if err == nil {
 			if p.outlasts(ctx) {
