@@ -10,6 +10,10 @@
 That folder is then refused, for every design that stores anything: a store on one machine has all its disks there. With `--revive` it starts, retires the copy in its turn, and `verify` gives a gap.
 The copy does not start if its original is there and cannot be written, or still runs.
 
+**What failed.** At first a note alone decided, and a tester found six bugs in that: [a link](bug-a-symlink-hides-the-original.md), [a second copy](bug-a-second-copy-overwrites-the-retirement.md), [an old copy](bug-an-old-backup-retires-the-live-folder.md), [a change of design](bug-a-change-of-design-ignores-retirement.md), [a refused copy](bug-a-refused-copy-locks-out-its-original.md) and [data that was brought back](bug-bringing-the-data-back-does-not-help.md).
+Now the notes only lead to the folder in which the host last ran, and one rule decides before any boot: another folder must have the block that this one's receipt names.
+A host also went on if its disk was too full for its own note, so that a later copy did not know its original. It is now refused before its boot.
+
 A copy that is only read, verified or refused changes nothing. A trial of a backup on the same machine does stop the real folder's next start, which at first seemed a reason against this fix.
 But the trial has overwritten the shared witness anyway, and the refusal names the one file to delete.
 
@@ -19,4 +23,4 @@ On the same machine, a record outside the folder could. That was not built, beca
 
 **Tests,** in `ops/cluster`. `TestAFolderThatWasMovedDoesNotStartInItsOldPlace` and `TestTheOriginalOfATrialStartsWithoutItsNote` failed before. `TestAnOriginalThatItsCopyCannotReachDoesNotStart` is expected to fail.
 
-**Cost.** A small file for each host, which is read at each start and flushed at the first in a folder. It was not timed.
+**Cost.** A small file for each host, which is read at each start and flushed at the first in a folder. That start also reads one segment of the log. Neither was timed. An old backup in another folder now needs `--revive` while its original is there.

@@ -4,7 +4,7 @@
 
 **Cause.** Hosts of earlier releases do not lock their witnesses, so anything that listened at a host's admin address was taken for that host.
 
-**Fix.** The tool asks the kernel whether a process [has the host's witness](bug-upgrade-from-a-copy-kills-released-hosts.md), and no longer looks at the ports. Only on a kernel without leases is a listener still taken for the host.
+**Fix.** The tool asks the kernel whether a process [has the host's witness](bug-upgrade-from-a-copy-kills-released-hosts.md), and no longer looks at the ports. On a kernel without leases it refuses a folder of such a release, and names the witness to delete once the host is known to be stopped.
 
 **What failed.** The first fix asked the listener for its cluster. That left a program that is not instep, and any cluster with TLS between its hosts.
 

@@ -184,10 +184,13 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	defer s.close()
 	queuePrints(s.messages)
 	if command == "settle" {
+		if err := s.requireHome(); err != nil {
+			return s.explainLoss(err)
+		}
 		if err := s.findCompany(ctx); err != nil {
 			return err
 		}
-		return s.explainLoss(host.Settle(s.config))
+		return s.explainLoss(s.settle())
 	}
 	s.lock.ObeyStop()
 	// A TLS handshake is a coroutine, which must end as it began, tied to this thread or not.

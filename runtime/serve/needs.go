@@ -43,11 +43,14 @@ func examine(config host.Config, m machine.Machine) error {
 	defer s.close()
 	s.config.Needs = s.needs(written)
 	// The consent stays for the start that makes use of it.
-	if _, missing := os.Stat(m.Consent(config.Host)); missing == nil || s.config.Needs == (wal.Need{}) {
+	if _, missing := os.Stat(m.Consent(config.Host)); missing == nil {
 		return nil
 	}
 	if err := s.openFiles(); err != nil {
 		return err
+	}
+	if err := s.requireHome(); err != nil || s.config.Needs == (wal.Need{}) {
+		return s.explainLoss(err)
 	}
 	return s.explainLoss(host.Examine(s.config))
 }
@@ -84,19 +87,26 @@ func (s *server) openFiles() error {
 	return nil
 }
 
-// requireHome refuses a folder that the host has left for a copy, unless the loss is accepted or no node keeps anything.
-// Even a design that knows an old disk is refused, since all of a group's disks may be in this folder.
+// requireHome comes before any boot. It refuses a folder that is behind the host's home, unless the loss is accepted or no node
+// keeps anything. Even a design that knows an old disk is refused, since all of a group's disks may be in this folder.
 func (s *server) requireHome() error {
-	err := s.machine.RequireHome(s.config.Host)
-	if !errors.Is(err, machine.ErrMoved) {
-		return err
-	}
+	flushed, err := s.machine.RequireHome(s.config.Host)
 	keeps := func(n deploy.Node) bool { return isDurable(s.config.Design.Schema, n.Index) }
-	if !s.config.Needs.Waived && slices.ContainsFunc(s.config.Cluster.NodesOn(s.config.Host), keeps) {
+	mayLose := s.config.Needs.Waived || !slices.ContainsFunc(s.config.Cluster.NodesOn(s.config.Host), keeps)
+	if errors.Is(err, machine.ErrMoved) && mayLose {
+		s.config.Receipt.Disown(flushed)
+	} else if err != nil {
 		return err
 	}
-	s.config.Receipt.Disown()
-	return nil
+	return s.machine.TryHome(s.config.Host)
+}
+
+// settle turns the log into checkpoints. That takes a boot, so the folder becomes the host's home.
+func (s *server) settle() error {
+	if err := host.Settle(s.config); err != nil {
+		return err
+	}
+	return s.machine.MakeHome(s.config.Host)
 }
 
 // explainLoss adds the ways out to an error for unmet needs.

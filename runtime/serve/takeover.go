@@ -105,7 +105,7 @@ func (s *server) takeOver(ctx context.Context) error {
 		if err := s.machine.NoteDesign(s.config.Design.Schema, id); err != nil {
 			return err
 		}
-		if err := host.Settle(s.config); err != nil {
+		if err := s.settle(); err != nil {
 			return err
 		}
 	}

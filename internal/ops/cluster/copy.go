@@ -2,8 +2,8 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
@@ -21,21 +21,17 @@ func (f *Folder) runsElsewhere(host int) bool {
 }
 
 // runsUnlocked is runsElsewhere for hosts of 262fd4c and before, which map their witnesses and do not lock them.
-// On a kernel that does not tell who has a file, it sees only that something listens at the host's address.
-func (f *Folder) runsUnlocked(ctx context.Context, host int) bool {
+// It is an error if the folder is of such a release, and the kernel does not tell who has a file.
+func (f *Folder) runsUnlocked(ctx context.Context, host int) (bool, error) {
 	if f.Running(host) || !exists(f.Witness(host)) {
-		return false
-	} else if isMapped, err := kernel.HasWriter(f.Witness(host)); err == nil {
-		return isMapped
-	} else if !exists(f.Binary()) {
-		return false
+		return false, nil
 	}
-	conn, err := (&net.Dialer{Timeout: admin.AskTimeout}).DialContext(ctx, "tcp", f.Hosts[host].Admin)
-	if err != nil {
-		return false
+	isMapped, err := kernel.HasWriter(f.Witness(host))
+	if err == nil || !exists(f.Binary()) || isRecent(ctx, f.Binary()) {
+		return isMapped, nil
 	}
-	_ = conn.Close()
-	return !isRecent(ctx, f.Binary())
+	return false, fmt.Errorf("cannot tell whether host %d runs from another copy of %s: %w; if it does not, delete %s",
+		host, f.Dir, err, f.Witness(host))
 }
 
 // stopStranded stops the processes that ran in the folder before it was moved. They are about to stop anyway.
@@ -77,9 +73,14 @@ func (f *Folder) firstElsewhere(ctx context.Context, hosts []int) (int, error) {
 	// A host of this folder that is starting or dying may look like that for a moment.
 	const looks, pause = 20, 50 * time.Millisecond
 	for look := 1; ; look++ {
-		i := slices.IndexFunc(hosts, func(host int) bool { return f.runsElsewhere(host) || f.runsUnlocked(ctx, host) })
+		var unknown error
+		i := slices.IndexFunc(hosts, func(host int) bool {
+			runs, err := f.runsUnlocked(ctx, host)
+			unknown = errors.Join(unknown, err)
+			return runs || f.runsElsewhere(host)
+		})
 		if i < 0 {
-			return -1, nil
+			return -1, unknown
 		} else if look == looks {
 			return hosts[i], nil
 		}

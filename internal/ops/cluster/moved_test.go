@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/machine"
 	"instep/internal/selftest/known"
 )
 
@@ -64,10 +65,7 @@ func TestAFolderThatWasMovedDoesNotStartInItsOldPlace(t *testing.T) {
 	moved.copyTo(p.Dir).payOnce("<<3, {0, 1}, FALSE, 3>>")
 	noError(t, os.Rename(p.Dir, filepath.Join(t.TempDir(), "away")))
 	moved.requireRevival(Options{Dir: moved.Dir})
-	isOld := func(s record.Segment) bool { return s.Boot != nil && s.Boot.Copied }
-	if !slices.ContainsFunc(must(record.List(os.DirFS(moved.DataDir(0)))).Segments, isOld) {
-		t.Error("the recording does not say that the folder was old")
-	}
+	moved.requireGap(true)
 	moved.reboot()
 	moved.payOnce("<<3, {0, 1}, FALSE, 3>>")
 }
@@ -88,6 +86,97 @@ func TestTheOriginalOfATrialStartsWithoutItsNote(t *testing.T) {
 	p.requireRefusal(note)
 	noError(t, os.Remove(note))
 	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
+}
+
+// requireGap compares whether a boot says that the folder was old.
+func (p purse) requireGap(want bool) {
+	p.t.Helper()
+	isOld := func(s record.Segment) bool { return s.Boot != nil && s.Boot.Copied }
+	if slices.ContainsFunc(must(record.List(os.DirFS(p.DataDir(0)))).Segments, isOld) != want {
+		p.t.Errorf("the recording says that the folder was old: %v", !want)
+	}
+}
+
+func TestALinkThatIsPointedAtACopyDoesNotHideTheOriginal(t *testing.T) {
+	p := stoppedPurse(t)
+	linked, link := p, filepath.Join(t.TempDir(), "data")
+	noError(t, os.Symlink(p.Dir, link))
+	linked.Folder = must(Open(link))
+	linked.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	moved := p.copyTo(t.TempDir())
+	succeed(t, os.Remove(link), os.Symlink(moved.Dir, link))
+	linked.payOnce("<<3, {0, 1}, FALSE, 3>>")
+	p.requireRefusal("has since run in " + moved.Dir)
+}
+
+func TestOfSeveralCopiesOnlyOneStarts(t *testing.T) {
+	p := stoppedPurse(t)
+	first, second := p.copyTo(t.TempDir()), p.copyTo(t.TempDir())
+	first.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	second.requireRefusal("has since run in " + first.Dir)
+	third := first.copyTo(t.TempDir())
+	third.payOnce("<<3, {0, 1}, FALSE, 3>>")
+
+	second.requireRevival(Options{Dir: second.Dir})
+	second.requireGap(true)
+	second.reboot()
+	for _, left := range []purse{p, first, third} {
+		left.requireRefusal("has since run in " + second.Dir)
+	}
+}
+
+func TestAnOldCopyDoesNotRetireItsOriginal(t *testing.T) {
+	p := stoppedPurse(t)
+	backup := p.copyTo(t.TempDir())
+	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	backup.requireRefusal("has since run in " + p.Dir)
+	p.payOnce("<<3, {0, 1}, FALSE, 3>>")
+}
+
+func TestARetiredFolderKeepsItsDesign(t *testing.T) {
+	p := stoppedPurse(t)
+	moved := p.copyTo(t.TempDir())
+	moved.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	before := p.versions().Installed()
+	p.change(purseDesign(t, inCents), true, "has since run in")
+	if p.versions().Installed() != before {
+		t.Error("the design was changed")
+	}
+	if exec.Command(p.Binary(), "settle", "--dir", p.Dir, "--id", "0").Run() == nil {
+		t.Error("the log was settled")
+	}
+	moved.payOnce("<<3, {0, 1}, FALSE, 3>>")
+}
+
+func TestACopyThatCannotRetireItsOriginalDoesNotBoot(t *testing.T) {
+	p := stoppedPurse(t)
+	moved := p.copyTo(t.TempDir())
+	running := must(machine.Lock(p.Dir, machine.HostLock(0)))
+	moved.requireRefusal(p.Dir)
+	running.Release()
+	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
+}
+
+func TestARetiredFolderStartsOnceItsDataIsBack(t *testing.T) {
+	p := stoppedPurse(t)
+	moved := p.copyTo(t.TempDir())
+	moved.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	succeed(t, os.RemoveAll(p.DataDir(0)), os.CopyFS(p.DataDir(0), os.DirFS(moved.DataDir(0))))
+	p.payOnce("<<3, {0, 1}, FALSE, 3>>")
+	p.requireGap(false)
+	moved.requireRefusal("has since run in " + p.Dir)
+}
+
+func TestAMoveGoesOnAfterADeathBetweenItsTwoNotes(t *testing.T) {
+	p := stoppedPurse(t)
+	moved := p.copyTo(t.TempDir())
+	note := filepath.Join(moved.Dir, "run", "host-0.1.home")
+	before := must(os.ReadFile(note))
+	noError(t, exec.Command(moved.Binary(), "settle", "--dir", moved.Dir, "--id", "0").Run())
+	noError(t, os.WriteFile(note, before, 0o600))
+	moved.reboot()
+	p.requireRefusal("has since run in " + moved.Dir)
+	moved.payOnce("<<2, {0, 1}, FALSE, 2>>")
 }
 
 func TestAnOriginalThatItsCopyCannotReachDoesNotStart(t *testing.T) {

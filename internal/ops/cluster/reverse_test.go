@@ -166,6 +166,17 @@ func TestAnotherProgramOnAnEarlierReleasesPortsIsNotTakenForIt(t *testing.T) {
 	succeed(t, p.RequireDown(t.Context()), p.requireOwnHosts(t.Context()), other.Close())
 }
 
+func TestWithoutALeaseAnEarlierReleasesHostIsNotTakenForStopped(t *testing.T) {
+	p := newPurse(t)
+	must(p.Down(t.Context()))
+	// The kernel gives no lease on a folder.
+	succeed(t, os.Remove(p.Witness(0)), os.Mkdir(p.Witness(0), 0o700), p.requireOwnHosts(t.Context()))
+	age(t, p.Binary(), p.DesignDir())
+	p.change(purseDesign(t, inCents), false, "delete "+p.Witness(0))
+	noError(t, os.Remove(p.Witness(0)))
+	p.change(purseDesign(t, inCents), false, "")
+}
+
 func TestUpJustAfterAMoveStartsTheHostsAgain(t *testing.T) {
 	p := newPurse(t)
 	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"io/fs"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -60,4 +61,23 @@ func ReadReceipt(file []byte) (latest *Receipt) {
 // IsBeyond reports whether the receipt is for another log than a reader's, or for a block after the reader's place.
 func (r *Receipt) IsBeyond(in *Reader) bool {
 	return r.Log != in.Segment.Log || r.Place.Position > in.Place.Position
+}
+
+// IsIn reports whether the log in a data folder has the receipt's block.
+func (r *Receipt) IsIn(dir fs.FS) (bool, error) {
+	view, err := ReadShadows(dir)
+	if err != nil {
+		return false, err
+	}
+	folder, err := List(view)
+	if err != nil || len(folder.Segments) == 0 {
+		return false, err
+	}
+	in := folder.Read(r.Place.Position)
+	defer in.Close()
+	isFound := in.First().Start == r.Place
+	for !isFound && in.Place.Position < r.Place.Position && in.Next() {
+		isFound = in.Place == r.Place
+	}
+	return isFound && in.First().Log == r.Log, in.Err()
 }

@@ -24,6 +24,7 @@ type Receipt struct {
 	isDirty bool
 
 	isDisowned bool
+	elsewhere  *record.Receipt // stands in for a disowned receipt that was deleted
 }
 
 // OpenReceipt opens a receipt, which it makes if there is none.
@@ -42,7 +43,11 @@ func OpenReceipt(path string) (*Receipt, error) {
 func (r *Receipt) Close() error { return r.file.Close() }
 
 // Disown says that the host has run on in another folder. The next boot then takes this one for a copy.
-func (r *Receipt) Disown() { r.isDisowned = true }
+// That folder's receipt may be nil.
+func (r *Receipt) Disown(elsewhere *record.Receipt) {
+	r.isDisowned = true
+	r.elsewhere = elsewhere
+}
 
 // read gives nil if the receipt names no block.
 func (r *Receipt) read() (*record.Receipt, error) {
@@ -54,7 +59,7 @@ func (r *Receipt) read() (*record.Receipt, error) {
 	if err := errors.Join(err, unread); err != nil {
 		return nil, fmt.Errorf("the log's receipt: %w", err)
 	}
-	found := record.ReadReceipt(content)
+	found := cmp.Or(record.ReadReceipt(content), r.elsewhere)
 	if found != nil && (r.isDisowned || found.Birth != 0 && isBroken) { // a release that notes no birth renews no seal
 		found.Birth = foreignBirth
 	}
@@ -86,6 +91,7 @@ func (r *Receipt) reset(flushed record.Receipt) error {
 		}
 	}
 	r.isDisowned = false
+	r.elsewhere = nil
 	// The receipt now shows what a broken seal did, and no power cut may bring that seal back.
 	return errors.Join(r.reseal(), syncPath(filepath.Dir(r.file.Name())))
 }
