@@ -18,6 +18,9 @@ So does `IF count % 10 = 0 THEN TRUE ELSE r.conn \notin adders`.
 - A constraint [dropped the step](bug-a-constraint-drops-the-step-that-a-split-lets-through.md) that `await Flushed(count) < 1` let through. A step with no guard also raised `count`, so the unsplit model ran into the constraint after the same history.
   Now a dropped step that takes a request is matched only by one that takes that request. The store needed no change. The test is in `TestWhatCountsAsCompared`.
 
+**What was tried.** Where an `IF` or a `CASE` gives `TRUE` or `FALSE`, a condition counted only if its other outcome would give another result. That stopped the second design above.
+But seven conditions of the store have never decided so, in `Strays`, `Contradicts` and `Outbids`, and three of them only save work. The rule needs their waivers first.
+
 **What was weighed, and not built.** Matching dropped steps by all the variables that they change would tell more of them apart. But a safe flushed view changes what a step writes, and no wider constraint would end that refusal.
 Weighing statements in a row means running the rest of a step for both outcomes of each, and comparing the successors. The evaluator hands each successor to the search as it makes it, so it has no way to do that.
 
