@@ -122,7 +122,7 @@ func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Opti
 	o.Migrations = func(ctx context.Context) ([]string, error) {
 		asking, cancel := context.WithTimeout(ctx, f.Timeout)
 		defer cancel()
-		return folder.Migrations(asking)
+		return deploy.AsUser(func() ([]string, error) { return folder.Migrations(asking) })
 	}
 	return o, port.Restores, nil
 }

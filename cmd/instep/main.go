@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"instep"
+	"instep/internal/engine/process/deploy"
 )
 
 // commands is the command line. Each command is a type with
@@ -81,7 +82,7 @@ func main() {
 			err = enterFolder(call)
 		}
 		if err == nil {
-			err = call.Run(out)
+			err = deploy.ExplainUser(call.Run(out))
 		}
 		stop()
 	}

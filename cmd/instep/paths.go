@@ -10,7 +10,7 @@ import (
 	"instep/internal/engine/process/deploy"
 )
 
-// enterFolder makes root the owner of the folder that a command has named, before the command touches it.
+// enterFolder makes root the owner of the cluster folder that a command has named, or named a file in, before the command touches it.
 // Arguments that are tagged as paths keep their meaning, though that owner may be unable to enter the current folder,
 // and though package filepath drops "x/.." as text.
 func enterFolder(call *kong.Context) error {
@@ -18,6 +18,11 @@ func enterFolder(call *kong.Context) error {
 	for _, flag := range call.Flags() {
 		if flag.Name == "dir" && flag.Set {
 			dir = flag.Target.String()
+		}
+	}
+	for _, name := range pathsOf(call) {
+		if dir == "" {
+			dir = deploy.UsersClusterAround(*name)
 		}
 	}
 	absolute := map[*string]string{}

@@ -56,7 +56,7 @@ func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.closers = append(s.closers, embeddedPrints().Flush)
+	s.closers = append(s.closers, embeddedPrints().FlushBriefly)
 	s.program = p
 	s.callers = map[string]*caller{}
 	if err := s.open(context.Background(), nil); err != nil {

@@ -29,7 +29,11 @@ func Cached(ctx context.Context, p *project.Project, opts Options) (*Report, err
 	if err != nil || len(known.now) == 0 || maps.Equal(known.old, known.now) {
 		return report, err
 	}
-	if err := writeJSON(path, cacheFile{stamp.Tool(), known.now}); err != nil && opts.Progress != nil {
+	text, err := indented(cacheFile{stamp.Tool(), known.now})
+	if err == nil {
+		err = p.Keep(CacheName, text)
+	}
+	if err != nil && opts.Progress != nil {
 		opts.Progress("the result cannot be remembered: " + err.Error())
 	}
 	return report, nil

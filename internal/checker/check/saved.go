@@ -1,8 +1,8 @@
 package check
 
 import (
+	"bytes"
 	"encoding/json"
-	"errors"
 	"os"
 
 	"instep/internal/checker/explore"
@@ -21,7 +21,11 @@ type savedTrace struct {
 
 // SaveTrace writes r's counterexample, for a later replay.
 func SaveTrace(path string, r *explore.Result) error {
-	return writeJSON(path, savedTrace{Version: traceVersion, Verdict: r.Verdict, Violated: r.Violated, Trace: *r.Trace})
+	text, err := indented(savedTrace{Version: traceVersion, Verdict: r.Verdict, Violated: r.Violated, Trace: *r.Trace})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o666)
 }
 
 func readTrace(path string) (*explore.Trace, error) {
@@ -38,13 +42,11 @@ func readTrace(path string) (*explore.Trace, error) {
 	return &saved.Trace, nil
 }
 
-func writeJSON[T any](path string, content T) error {
-	f, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	enc := json.NewEncoder(f)
+func indented[T any](content T) ([]byte, error) {
+	var text bytes.Buffer
+	enc := json.NewEncoder(&text)
 	enc.SetEscapeHTML(false)
 	enc.SetIndent("", " ")
-	return errors.Join(enc.Encode(content), f.Close())
+	err := enc.Encode(content)
+	return text.Bytes(), err
 }

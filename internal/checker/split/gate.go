@@ -53,7 +53,7 @@ func CheckAndStamp(ctx context.Context, p *project.Project, opts Options) (*Resu
 		for _, size := range r.replicas {
 			lines = fmt.Appendln(lines, stampLine(before, size))
 		}
-		if err := os.WriteFile(filepath.Join(p.Dir, StampName), lines, 0o644); err != nil {
+		if err := p.Keep(StampName, lines); err != nil {
 			opts.say("the result is not saved: %v", err)
 		}
 	}

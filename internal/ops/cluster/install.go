@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -303,8 +302,8 @@ func (f *Folder) runForHosts(ctx context.Context, binary, command string, hosts 
 			// The child dies with this thread, so a tool that is killed leaves nothing at work on the data.
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
-			cmd := exec.CommandContext(ctx, binary, command, "--dir", f.Dir, "--id", strconv.Itoa(id))
-			cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+			cmd := deploy.Program(ctx, binary, command, "--dir", f.Dir, "--id", strconv.Itoa(id))
+			cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 			if said, err := cmd.CombinedOutput(); err != nil {
 				if reason := machine.StopReason(said); reason != "" {
 					return fmt.Errorf("host %d: %s", id, reason)

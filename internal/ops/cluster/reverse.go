@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -123,7 +122,7 @@ func (f *Folder) supplyInitialStates(ctx context.Context, source, target *versio
 	defer func() { _ = os.Remove(program) }()
 	initial := versions.Initial{Schema: rebuilt.Schema}
 	for index := range rebuilt.Schema.Nodes {
-		state, err := exec.CommandContext(ctx, program, host.InitialCommand, strconv.Itoa(index)).Output()
+		state, err := deploy.Program(ctx, program, host.InitialCommand, strconv.Itoa(index)).Output()
 		if err != nil {
 			return fmt.Errorf("the initial state of node %d: %w", index, err)
 		}

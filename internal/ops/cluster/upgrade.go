@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -283,7 +282,7 @@ func (f *Folder) sourceFor(ctx context.Context, target *version) (*version, erro
 
 // isRecent reports whether a node binary is of a release that locks its witness and tests what it undoes. Those can tell an initial state.
 func isRecent(ctx context.Context, binary string) bool {
-	return exec.CommandContext(ctx, binary, host.InitialCommand, "0").Run() == nil
+	return deploy.Program(ctx, binary, host.InitialCommand, "0").Run() == nil
 }
 
 // storedVersion reads a version that the folder has, installed or not.
@@ -303,10 +302,10 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 	if err != nil {
 		return nil, err
 	}
-	format, _ := exec.CommandContext(ctx, binary, "format").Output() // one that cannot tell reads an earlier one
+	format, _ := deploy.Program(ctx, binary, "format").Output() // one that cannot tell reads an earlier one
 	v.readsLogs = strings.TrimSpace(string(format)) == strconv.Itoa(record.Version)
 	v.undoesSafely = isRecent(ctx, binary)
-	described, err := exec.CommandContext(ctx, binary, "schema").Output()
+	described, err := deploy.Program(ctx, binary, "schema").Output()
 	v.early = err != nil || json.Unmarshal(described, &v.Schema) != nil
 	if v.early {
 		built, err := build.Source(ctx, build.Options{Project: v.Project, Unchecked: true})

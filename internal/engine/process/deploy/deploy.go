@@ -5,6 +5,7 @@ package deploy
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -179,8 +180,12 @@ func Load(dir string) (*Cluster, error) {
 		return nil, err
 	}
 	name := filepath.Join(dir, FileName)
-	text, err := os.ReadFile(name)
+	file, err := OpenOwn(name)
 	if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	c, err := Parse(name, text)

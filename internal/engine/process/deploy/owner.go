@@ -36,6 +36,7 @@ var acting struct {
 	dir        string
 	root, user identity
 	raised     atomic.Bool // AsOperator is under way
+	stayed     atomic.Bool // ActForUser found no other user, so the tool is still root
 }
 
 // nobody is the group of a user who has no account, in place of root's.
@@ -57,6 +58,25 @@ func otherOwner(dir string) (owner *identity, err error) {
 		}
 	}
 	return owner, nil
+}
+
+// UsersClusterAround gives the cluster folder of another user in which a file lies, if this process is root, or else "".
+// A folder counts only if it is itself that user's, and not for a file that anyone may leave in it.
+func UsersClusterAround(name string) (found string) {
+	name, err := Absolute(name)
+	if err != nil || os.Geteuid() != 0 {
+		return ""
+	}
+	resolved, _ := filepath.EvalSymlinks(name) // "" if it is yet to be made
+	for _, dir := range []string{resolved, name} {
+		for ; filepath.IsAbs(dir) && dir != "/"; dir = filepath.Dir(dir) {
+			var folder, file unix.Stat_t
+			if unix.Stat(dir, &folder) == nil && folder.Uid != 0 && unix.Lstat(filepath.Join(dir, FileName), &file) == nil {
+				found = dir
+			}
+		}
+	}
+	return found
 }
 
 // lookUpGroups gives the identity the groups that its user has after a login.
@@ -89,6 +109,7 @@ func ActForUser(dir string) error {
 	}
 	owner, err := otherOwner(dir)
 	if owner == nil {
+		acting.stayed.Store(os.Geteuid() == 0)
 		return err
 	}
 	groups, err := syscall.Getgroups()
@@ -107,8 +128,32 @@ func ActForUser(dir string) error {
 	return nil
 }
 
+// OpenOwn opens a cluster's folder or its cluster file. It refuses one that another user has put there since ActForUser let the tool stay root.
+func OpenOwn(name string) (*os.File, error) {
+	f, err := os.Open(name)
+	if err != nil || !acting.stayed.Load() {
+		return f, err
+	}
+	var stat unix.Stat_t
+	if err = unix.Fstat(int(f.Fd()), &stat); err == nil && stat.Uid != 0 {
+		err = fmt.Errorf("%s belongs to user %d, and did not when this command began; run it again", name, stat.Uid)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
 // ActsForUser reports whether ActForUser has changed this process's user.
 func ActsForUser() bool { return acting.dir != "" }
+
+// ExplainUser adds to a denied permission whom the tool has become.
+func ExplainUser(err error) error {
+	if !ActsForUser() || !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return fmt.Errorf("%w\nroot works as user %d, who owns %s; to build or simulate that folder's design, copy it elsewhere", err, acting.user.uid, acting.dir)
+}
 
 // AsOperator runs work on a file or folder that the operator has named, as whoever started the process. The whole
 // process changes its user, so nothing may touch the cluster's folder meanwhile. For a path in that folder, it stays the owner.
@@ -122,13 +167,29 @@ func AsOperator[T any](path string, work func() (T, error)) (result T, err error
 	if isOwn {
 		result, err = work()
 	}
-	if err := acting.user.assume(); err != nil {
-		panic(fmt.Errorf("cannot give up root: %w", err)) // no caller may go on as root
-	}
+	giveUpRoot()
 	if isOwn || err != nil {
 		return result, err
 	}
 	return work()
+}
+
+func giveUpRoot() {
+	if err := acting.user.assume(); err != nil {
+		panic(fmt.Errorf("cannot give up root: %w", err)) // no caller may go on as root
+	}
+}
+
+// AsUser runs work on the cluster's folder in the middle of AsOperator, whose own work must rest meanwhile.
+func AsUser[T any](work func() (T, error)) (T, error) {
+	if !ActsForUser() || os.Geteuid() != 0 {
+		return work()
+	}
+	giveUpRoot()
+	acting.raised.Store(false)
+	result, err := work()
+	acting.raised.Store(true)
+	return result, errors.Join(err, acting.root.assume())
 }
 
 // ReadOperatorsFile reads a file through AsOperator.
@@ -138,7 +199,9 @@ func ReadOperatorsFile(name string) ([]byte, error) {
 
 // BecomeUser makes this process the cluster's user for good, if root has started it for another.
 func BecomeUser(dir string) error {
-	if err := ActForUser(dir); err != nil || !ActsForUser() {
+	err := ActForUser(dir)
+	acting.stayed.Store(false) // a host outlives a change of its folder's owner
+	if err != nil || !ActsForUser() {
 		return err
 	}
 	acting.dir = ""

@@ -57,7 +57,7 @@ func Lock(dir, name string) (*Held, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	folder, err := os.Open(dir)
+	folder, err := deploy.OpenOwn(dir)
 	if err != nil {
 		return nil, err
 	}

@@ -81,7 +81,12 @@ func (o *Outlet) next() func() {
 }
 
 // Flush waits until all messages are written, or one of them hangs.
-func (o *Outlet) Flush() {
+func (o *Outlet) Flush() { o.flush(nil) }
+
+// FlushBriefly is Flush for a queue that others keep filling. It waits as long in all as Flush does for one message.
+func (o *Outlet) FlushBriefly() { o.flush(time.After(patience)) }
+
+func (o *Outlet) flush(end <-chan time.Time) {
 	for {
 		o.mu.Lock()
 		left, written := len(o.waiting), o.written
@@ -91,6 +96,8 @@ func (o *Outlet) Flush() {
 		}
 		select {
 		case <-written:
+		case <-end:
+			return
 		case <-time.After(patience):
 			return
 		}

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestAHungWriterHoldsUpNobodyAndLossesAreCounted(t *testing.T) {
@@ -30,4 +32,19 @@ func TestAHungWriterHoldsUpNobodyAndLossesAreCounted(t *testing.T) {
 	if last := lines.Text(); got < 10 || !strings.HasSuffix(last, fmt.Sprintf("count=%d", sent-got)) || lines.Scan() {
 		t.Errorf("%d messages came in order, and then %.200q", got, last)
 	}
+}
+
+func TestABriefFlushEndsThoughMessagesKeepComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := New(slog.New(slog.DiscardHandler))
+		for range 100 {
+			o.Put(1, func() { time.Sleep(time.Second) })
+		}
+		began := time.Now()
+		o.FlushBriefly()
+		if took := time.Since(began); took != 5*time.Second {
+			t.Errorf("it took %v", took)
+		}
+		o.Flush()
+	})
 }
