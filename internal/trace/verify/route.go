@@ -88,7 +88,7 @@ func (c *cursor) next() (*part, error) {
 		case p.isOwn():
 			return p, nil
 		case c.finished[p.Name] == math.MaxInt64:
-		case p.isEmpty() && p.refusal == "" && c.isOver(p.listed), i < len(parts)-1 && c.lineage.lacks(c.id, p):
+		case p.isEmpty() && p.refusal == "" && c.isOver(p.listed), i < len(parts)-1 && c.lineage.lacks(c.id, p), c.hasOvertaken(p):
 			c.finish(p, p.listed)
 		case !last.isOwn() || last.isEmpty() || p.isEmpty():
 			return p, nil
@@ -97,6 +97,12 @@ func (c *cursor) next() (*part, error) {
 		}
 	}
 	return nil, nil
+}
+
+// hasOvertaken reports whether the replay has gone beyond all that a copy knows of. The cursor never goes back to such
+// a one, since boots are numbered in the order of their replay. A keeper's own parts come in the order of their ranks.
+func (c *cursor) hasOvertaken(p *part) bool {
+	return c.Dir != nil && p.refusal == "" && p.reached() < c.replayed.last().Clock
 }
 
 // firstNeeded is the index of the part at which a follower that has read nothing begins.

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,7 +77,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		design, options.Retain = fifo.Design, 640<<10
 	case "zoo":
 		design = zoo.Design
-	case "paused-before", "paused-after":
+	case "paused-before", "paused-after", "rebooted-long":
 		options.Retain = 4 << 20
 	case "trimmed", "wipe-trimmed":
 		options.Retain = 640 << 10
@@ -303,6 +304,11 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			second.Pause(false)
 			pass()
 		}
+	case "rebooted-long":
+		for _, m := range slices.Concat(c.Machines, c.Machines) {
+			restart(m, func() { m.Stop(); m.PowerCut() })
+		}
+		c.Run(150 * time.Second)
 	case "long-killed":
 		for _, m := range c.Machines {
 			restart(m, m.Stop)
