@@ -256,6 +256,7 @@ func (t *tracer) end(n *node) bool {
 
 // Events replays one node, and passes the events that q picks to visit. If the
 // design cannot follow the recording that far, the Failure says where and why.
+// It is an error if all of those events have been deleted.
 func Events(ctx context.Context, d *Design, recording Recording, q Query, visit func(Event) error) (*Failure, error) {
 	n, err := trace(ctx, d, recording, q, visit)
 	if err != nil {
@@ -295,6 +296,9 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	n.tracer = t
 	n.state.Trace = t.effect
 	n.enterBefore(q)
+	if q.To > 0 && n.events >= q.To {
+		return nil, fmt.Errorf("node %d's log no longer has the events before %d", q.Node, n.events+1)
+	}
 	if err := n.replayPart(ctx); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -236,6 +237,22 @@ func TestEventsAreTheSameFromACheckpoint(t *testing.T) {
 	one := r.events(verify.Query{Node: 0, From: last.Event, To: last.Event, Expr: "<<n, LogLast(log)>>"})
 	if len(one) != 1 || one[0].String() != last.String() || one[0].Value != last.Value || last.Value == "" {
 		t.Errorf("got %v, want %v", one, last)
+	}
+}
+
+func TestNoOtherEventsStandInForDeletedOnes(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "trimmed")
+	first := r.events(verify.Query{Node: 0, From: 1})[0].Event
+	for _, q := range []verify.Query{{From: 100, To: 100, Expr: "n"}, {From: 1, To: first - 1}} {
+		shown := 0
+		_, err := verify.Events(t.Context(), r.open(), r.recording(), q, func(verify.Event) error { shown++; return nil })
+		if want := fmt.Sprint("before ", first); shown > 0 || err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v gave %d events, and %v", q, shown, err)
+		}
+	}
+	if got := r.events(verify.Query{From: 1, To: first}); len(got) != 1 || got[0].Event != first {
+		t.Errorf("the events up to the first that is kept are %v", got)
 	}
 }
 
