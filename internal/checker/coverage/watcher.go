@@ -165,6 +165,9 @@ func (w watcher) expr(e *ir.Expr) *ir.Expr {
 			e.Args[i] = w.condition(arg)
 		}
 	}
+	for i := 0; (e.Op == ir.OpIf || e.Op == ir.OpCase) && i+1 < len(e.Args); i += 2 {
+		e.Args[i] = w.condition(e.Args[i])
+	}
 	// The parts of e have their probes, which hide their form.
 	if isCondition(e) || e.Op == ir.OpLet && w.watched[e.Args[0]] || e.Op == ir.OpCall && w.watched[e.Def.Body] {
 		return w.watch(e)

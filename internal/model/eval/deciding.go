@@ -33,22 +33,57 @@ const pastBaseCase = 64
 
 // settles reports whether the operands that a junction skips would give its result too. One that has no value does not.
 func (m *Machine) settles(skipped []func() bool, and bool) bool {
-	if len(skipped) == 0 {
-		return false
-	}
+	return len(skipped) > 0 && m.wouldGive(value.True, func() value.Value {
+		return value.Bool(slices.ContainsFunc(skipped, func(test func() bool) bool { return test() != and }))
+	})
+}
+
+// wouldGive reports whether code that a step skips has the value want. It leaves no probe behind.
+func (m *Machine) wouldGive(want value.Value, skipped func() value.Value) bool {
 	var err *Error
 	probes := len(m.path)
 	m.aside = true
 	if len(m.calls) > 0 {
 		m.asideDepth = len(m.calls) + pastBaseCase
 	}
-	settled := m.Try(func() value.Value {
-		return value.Bool(slices.ContainsFunc(skipped, func(test func() bool) bool { return test() != and }))
-	}, &err)
+	v := m.Try(skipped, &err)
 	m.aside = false
 	m.asideDepth = 0
 	m.path = m.path[:probes]
-	return settled == value.True
+	return v == want
+}
+
+// weighsCases reports whether e is an IF or a CASE with a choice whose conditions have OpDecidingProbes.
+func (c Compiler) weighsCases(e *ir.Expr) bool {
+	return (e.Op == ir.OpIf || e.Op == ir.OpCase) && len(e.Args) > 2 && c.traits(e)&deciding != 0
+}
+
+// probedCases is cases for the operands args of e. If the result is TRUE or FALSE, a condition's probes stay only if
+// its other outcome would not give that result too.
+func (c Compiler) probedCases(e *ir.Expr, args []*ir.Expr) func() value.Value {
+	switch len(args) {
+	case 0:
+		return func() value.Value { panic(NoCase(e)) }
+	case 1:
+		return c.Closure(args[0])
+	}
+	m := c.m
+	cond := c.Test(args[0])
+	yes := c.Closure(args[1])
+	no := c.probedCases(e, args[2:])
+	return func() value.Value {
+		start := len(m.path)
+		taken, skipped := yes, no
+		if !cond() {
+			taken, skipped = no, yes
+		}
+		end := len(m.path)
+		v := taken()
+		if end > start && !m.aside && v.Kind() == value.KindBool && m.wouldGive(v, skipped) {
+			m.path = slices.Delete(m.path, start, end)
+		}
+		return v
+	}
 }
 
 // takeProbes moves the probes from index start on off the path, to the end of to.

@@ -164,6 +164,8 @@ func (c Compiler) compute(e *ir.Expr) Code {
 			return c.Value(cond)
 		} else if args := c.LiveArms(e); len(args) == 1 {
 			return c.Value(args[0])
+		} else if c.weighsCases(e) {
+			return Closure(c.probedCases(e, args))
 		}
 		return Closure(cases(c, e, Compiler.Closure))
 	case ir.OpApply:

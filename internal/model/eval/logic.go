@@ -10,7 +10,7 @@ func (c Compiler) Test(e *ir.Expr) func() bool {
 	if c.traits(e)&changeful != 0 {
 		if test := c.logic(e); test != nil {
 			return test
-		} else if e.Op == ir.OpIf || e.Op == ir.OpCase {
+		} else if (e.Op == ir.OpIf || e.Op == ir.OpCase) && !c.weighsCases(e) {
 			return cases(c, e, Compiler.Test)
 		} else if o, ok := c.Open(e); ok && o.Cell == nil {
 			return enter(o, Compiler.Test)
