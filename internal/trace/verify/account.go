@@ -29,6 +29,12 @@ type debt struct {
 	bytes     int64 // how many the check had replayed after the first round that awaited a log
 }
 
+// extend adds a round that ends at a clock.
+func (d *debt) extend(clock uint64) {
+	d.from = cmp.Or(d.from, clock)
+	d.to = max(d.to, clock)
+}
+
 func (d *debt) isLong() bool { return d.isSuspect || d.node != nil && d.to > d.from+maxUncut }
 
 // errUncut says that a log has come without which cuts were left out. The check begins again from its marks.
@@ -49,16 +55,20 @@ func (g *group) owe() {
 		}
 	}
 	if latest > marked {
-		g.debt.from = cmp.Or(g.debt.from, latest)
-		g.debt.to = max(g.debt.to, latest)
+		g.debt.extend(latest)
 	}
 }
 
 // leaveOut notes that a round ends in no consistent cut, because of a node.
 func (g *group) leaveOut(laggard *node) {
+	isAwaited := laggard.host.supply == stalled && !laggard.host.hasEnded
+	// Such a cut is owed even before the marks, which may not vouch for each invariant of this check.
+	if isAwaited && g.mover != nil {
+		g.debt.extend(g.mover.item.clock)
+	}
 	if g.debt.from > 0 {
 		g.debt.node = laggard
-		g.debt.awaitsLog = g.debt.awaitsLog || g.judgedUpTo() != math.MaxUint64
+		g.debt.awaitsLog = g.debt.awaitsLog || isAwaited || g.judgedUpTo() != math.MaxUint64
 	}
 }
 

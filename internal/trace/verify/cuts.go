@@ -134,8 +134,35 @@ func (n *node) isCurrent() bool {
 	return n.started && n.host.at.Position >= n.from && (n.past == 0 || n.item.clock > n.past)
 }
 
-// isFollowed reports whether the node's state has sent all that other nodes can have read of it so far.
-func (n *node) isFollowed() bool { return n.isCurrent() && n.boot != nil && !n.host.hasEnded }
+// noteUnmatched notes that something of the node's was read at a clock, and was let pass without its sending.
+// The node's state is then in no cut before that clock, unless it is known to come after the sending: either hasSent
+// says so, or the node has been followed up to the read.
+func (n *node) noteUnmatched(clock uint64, hasSent bool) {
+	isFollowed := n.isCurrent() && n.boot != nil && !n.host.hasEnded
+	if !isFollowed || !hasSent && n.host.horizon < clock {
+		n.unrecordedUntil = max(n.unrecordedUntil, clock)
+	}
+}
+
+// noteShortLogs keeps a node out of the cuts if the others go on while its log ends before its mark, as a power cut
+// leaves a copy. No read need show that: the marks and the others' checkpoints have what it sent up to there.
+func (g *group) noteShortLogs() {
+	var reached uint64
+	for _, n := range g.nodes {
+		if n.started {
+			reached = max(reached, n.host.at.Clock)
+		}
+	}
+	for _, n := range g.nodes {
+		h := n.host
+		if h.prior == nil {
+			continue
+		}
+		if marked := h.prior.Places.last().Clock; h.at.Clock < marked && (h.horizon < reached || h.horizon >= marked) {
+			n.unrecordedUntil = max(n.unrecordedUntil, min(marked, reached))
+		}
+	}
+}
 
 // keepFormer saves the node's state as it leaves a part. That stands for the node until it is current again.
 func (n *node) keepFormer() {
@@ -181,6 +208,7 @@ func (g *group) checkInvariants() {
 	if !g.model.lineage.hasInvariants() || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.err != nil }) {
 		return
 	}
+	g.noteShortLogs()
 	g.judgeLapses()
 	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.failure != nil }) {
 		g.lookBeforeFailure()

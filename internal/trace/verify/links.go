@@ -440,9 +440,8 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		}
 		return false
 	}
-	if !sender.isFollowed() {
-		sender.unrecordedUntil = max(sender.unrecordedUntil, read.at.clock)
-	}
+	hasSent := b != nil && (b != sender.boot || read.seq < b.outboxes[out].next())
+	sender.noteUnmatched(read.at.clock, hasSent)
 	in.last = read.position
 	return true
 }

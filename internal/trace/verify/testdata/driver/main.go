@@ -79,7 +79,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		design = zoo.Design
 	case "paused-before", "paused-after", "rebooted-long":
 		options.Retain = 4 << 20
-	case "trimmed", "wipe-trimmed":
+	case "trimmed", "wipe-trimmed", "down-long":
 		options.Retain = 640 << 10
 	case "groups":
 		groups = 4
@@ -173,6 +173,9 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		}
 	case "long":
 		c.Run(4 * time.Second)
+	case "down-long":
+		second.Kill()
+		c.Run(30 * time.Second)
 	case "power-down":
 		second.PowerCut()
 		c.Run(2 * time.Second)
