@@ -1,6 +1,6 @@
 # The models of `split` and `upgrade` broke no connection
 
-**Open for `upgrade`. Found by** a reading of what [the fix for `check`](bug-a-connection-breaks-without-a-restart.md) left. Both false passes were shown with the real checkers, and not on running nodes.
+**Found by** a reading of what [the fix for `check`](bug-a-connection-breaks-without-a-restart.md) left. Both false passes were shown with the real checkers, and not on running nodes.
 
 | Command | What passed |
 | --- | --- |
@@ -9,15 +9,14 @@
 
 **Cause.** Only `check` asked for the step `Break`.
 
-**Fix.** `split` has them if a node reads `PortClosed`. A break is part of a history, or the unsplit model could explain a wrong reply by a break that never happened.
+**Fix.** A mixed model has the breaks of the check that it is made from. The kill that it adds to a check without faults brings none, unless only the old version can tell a break, so that no check of the new one need have any.
+`split` has them if a node reads `PortClosed`. A break is part of a history, or the unsplit model could explain a wrong reply by a break that never happened.
 
-**Test.** `TestASplitIsJudgedWithBrokenConnections`. `TestConnectionsBreakInAMixedModel` is expected to fail.
+**Test.** `TestConnectionsBreakInAMixedModel` and `TestASplitIsJudgedWithBrokenConnections`.
 
 **What failed.** Breaks in `split` for each design whose clients ask `PortIsOpen`. The test of random designs had not ended after four minutes. Such nodes cannot see a break: to them it is a client that goes on elsewhere.
 
-**Cost.** The split model of the test design `seat` has 42,354 states, and had 4,356. The store's splits are as before, since none of their configurations has breaks.
-
-**Why it is open.** With breaks in the mixed models, the test passes, but the store's upgrades from 262fd4c and 277547b0 violate `PortsAreInOrder`: their nodes [begin a backup for a closed connection](bug-a-backup-begins-for-a-closed-connection.md).
-That property must first allow for it under `InMixedModel`. With that one change, `moment.cfg` and `levels.cfg` showed no violation from those releases or from 0.3.0.
+**Cost.** The split model of the test design `seat` has 42,354 states, and had 4,356. The store's splits are as before, since none of their configurations has breaks. Its mixed models of `levels.cfg` and `moment.cfg` have them.
+Old nodes of 262fd4c and 277547b0 then show [a bug of their own](bug-a-backup-begins-for-a-closed-connection.md), so one clause of `PortsAreInOrder` holds only outside mixed models.
 
 **What is left.** As in `check`, a configuration with `Urgent` or `MayFail` has breaks only if it sets `MaxBreaks`. `split` does not require that one of its configurations has any.

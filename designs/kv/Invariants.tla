@@ -36,11 +36,12 @@ NoRequestIsLost ==
         IN /\ {<<r.conn, r.seq>> : r \in Elements(queued) \cup inPort} = Elements(owed[c])
            /\ Len(queued) + Cardinality(inPort) = Len(owed[c])
 
-(* A node keeps nothing for a connection whose closing it has read, and tells the operator whether it knows an order. *)
+(* A node keeps nothing for a connection whose closing it has read, and tells the operator whether it knows an order.
+   In a mixed model, a node of an earlier release may begin a backup for a connection that has broken. *)
 PortsAreInOrder ==
     \A n \in Node :
         /\ DOMAIN conns[n] \subseteq clients[n].open \cup clients[n].closed
-        /\ IF backup[n].pages > 0 THEN backup[n].conn \in DOMAIN conns[n] ELSE saved[n] = <<>> /\ added[n] = <<>>
+        /\ IF backup[n].pages > 0 THEN InMixedModel \/ backup[n].conn \in DOMAIN conns[n] ELSE saved[n] = <<>> /\ added[n] = <<>>
         /\ \A r \in operator[n].replies : r.body = (ordered[r.conn] # "other")
 
 (********************************** Leaders **********************************)

@@ -1,20 +1,36 @@
 package mixed_test
 
 import (
-	"errors"
+	"slices"
 	"testing"
 
 	"instep/internal/checker/explore"
-	"instep/internal/selftest/known"
 )
 
 // The new version frees a lock that the old one has marked as orphaned. That does harm only if the holder's connection broke.
 func TestConnectionsBreakInAMixedModel(t *testing.T) {
-	t.Parallel()
-	const frees = "[[migration]]\nname = 'frees'\nforward.holder = 'IF old.holder < 0 THEN 0 ELSE old.holder'\n"
-	var wrong error
-	if upgrade(t, versionOf(t, "testdata/lock", ""), versionOf(t, "testdata/lock", frees), false).Verdict == explore.OK {
-		wrong = errors.New("the change passes")
+	const (
+		faults = "CONSTANT MaxCrashes = 1"
+		frees  = "[[migration]]\nname = 'frees'\nforward.holder = 'IF old.holder < 0 THEN 0 ELSE old.holder'\n"
+	)
+	lenient := []string{"isFree = holder = 0", "isFree = holder <= 0"}
+	deaf := []string{
+		", ref closed[_]", "", "with (c = closed[self]) { if (c = holder) { holder := -1; }; };", "await FALSE;",
+		"ref clients[_], ref clients[_]", "ref clients[_]", " mapping @2[_] via PortClosed", "", faults, "",
 	}
-	known.Issue(t, "split-and-upgrade-break-no-connection", wrong)
+	for name, test := range map[string]struct {
+		settings  string
+		old, next []string
+		want      explore.Verdict
+	}{
+		"a migration":                         {frees, nil, nil, explore.Invariant},
+		"another mark":                        {"", nil, slices.Concat(lenient, []string{"holder := -1", "holder := 1"}), explore.Invariant},
+		"only the old version reads closings": {"", nil, slices.Concat(lenient, deaf), explore.Invariant},
+		"a check that has no faults":          {"", slices.Concat(lenient, []string{faults, ""}), slices.Concat(lenient, []string{faults, ""}), explore.OK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireVerdict(t, versionOf(t, "testdata/lock", "", test.old...), versionOf(t, "testdata/lock", test.settings, test.next...), test.want, "")
+		})
+	}
 }

@@ -69,7 +69,7 @@ func (s *survey) load(c project.Check, at scale) (*model, error) {
 		Route: s.route, Rules: history.Rules,
 		Forward: migrate.NewPassage(old.Schema, next.Schema), Backward: migrate.NewPassage(next.Schema, old.Schema),
 	}
-	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Outgoing: outgoing})
+	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Breaks: true, Outgoing: outgoing})
 	if err == nil && m.witness != nil {
 		m.witness.watch(m.mixed, outgoing.Versions)
 	}

@@ -377,7 +377,7 @@ func (s *survey) judge(
 		if !result.Violation() {
 			continue
 		}
-		alone, err := fault.Apply(m.alone[side].Design, v.Project.Settings, fault.Options{Kills: 1})
+		alone, err := fault.Apply(m.alone[side].Design, v.Project.Settings, fault.Options{Kills: 1, Breaks: true})
 		if err != nil {
 			return nil, err
 		}

@@ -51,7 +51,7 @@ func (m *model) overrides(name string) bool {
 // other faults, or plans its own schedule with Urgent or MayFail, has breaks only if it asks for them.
 func (m *model) portsToBreak() []*layout.Resource {
 	budget := standard(m.Design, "MaxBreaks")
-	failsFreely := m.allows(total) && len(m.bounds.Urgent) == 0 && !m.overrides("MayFail")
+	failsFreely := !m.isCalm && m.allows(total) && len(m.bounds.Urgent) == 0 && !m.overrides("MayFail")
 	if budget == nil || !failsFreely && !m.overrides("MaxBreaks") {
 		return nil
 	}

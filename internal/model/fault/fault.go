@@ -65,6 +65,7 @@ type model struct {
 	layout  *layout.Layout
 	machine *eval.Machine
 	bounds  Bounds
+	isCalm  bool // the configuration has no faults of its own, and so no breaks unless it asks for them
 	mode    Mode
 	splits  []Declaration
 	nodes   []*node
@@ -96,8 +97,9 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if err != nil {
 		return nil, err
 	}
-	resumes := opts.Outgoing.resumes(d, settings) && bounds.Faults == 0
-	if bounds.Faults == 0 && opts.Kills > 0 && !isPlain(d) {
+	isCalm := bounds.Faults == 0
+	resumes := opts.Outgoing.resumes(d, settings) && isCalm
+	if isCalm && opts.Kills > 0 && !isPlain(d) {
 		bounds.Kills = opts.Kills
 		bounds.Faults = opts.Kills
 	}
@@ -110,7 +112,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 			Notef(diag.Pos{}, "its node stays down after a failure or, with durable = true in %s, goes on as if nothing had happened", project.FileName)
 	}
 	m := &model{
-		bounds: bounds, mode: opts.Mode, machine: eval.New(d).Machine(),
+		bounds: bounds, isCalm: isCalm, mode: opts.Mode, machine: eval.New(d).Machine(),
 		shadows: map[*ir.Var]*ir.Var{}, copies: map[*ir.Var]*ir.Var{}, lastRead: map[*ir.Var]*ir.Var{}, leftovers: map[*ir.Var]*ir.Var{},
 	}
 	m.Design, m.exprs = clone(d)

@@ -115,6 +115,8 @@ func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
 		return err
 	}
 	m.mixing = x
+	// A design that cannot tell a break need have no check with one, but the version that it replaces may tell.
+	m.isCalm = m.isCalm && len(Breakable(m.Design, own)) > 0
 	needPC(m.Design)
 	x.version = addVar(m.Design, "version", nil)
 	x.version.Ghost = true
