@@ -160,7 +160,7 @@ func TestAPausedConnectionClosesOnlyIfItsClientHasGone(t *testing.T) {
 		gone, there := newTaker(t), newTaker(t)
 		gone.ask(requests, gone.Close)
 		there.send(requests)
-		gone.tickFor(5 * linger)
+		gone.tickFor(3*seekEvery - 2*time.Second) // less than one that has closed its half may wait
 		there.tickFor(5 * linger)
 		if len(gone.port.closed) != 1 || len(there.port.closed) != 0 {
 			t.Errorf("after %d requests, %v have closed of one that has gone, and %v of one that is there", requests, gone.port.closed, there.port.closed)
@@ -229,5 +229,33 @@ func TestADeepPipelineIsNotProbedForEachBatch(t *testing.T) {
 	k.port.Reply(1, 1, []byte(k.port.requests[0].Body))
 	if k.port.conns[1].stream.Pause(true); !k.port.Awaits(1) {
 		t.Error("a client that is taking values is in doubt")
+	}
+}
+
+func TestAHalfClosedClientWaitsBehindEarlierRequestsButNotLaterOnes(t *testing.T) {
+	k := newTaker(t)
+	other := k.port.accept(new(stream)).(*conn)
+	k.until("accepted", func() bool { return len(k.port.conns) == 2 })
+	const earlier = 40
+	other.Received([]byte(strings.Repeat("7\n", earlier)))
+	k.port.Requests()
+	k.send(2 * maxOwed)
+	if err := k.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	k.until("hung up", func() bool { return netio.HasHungUp(k.port.conns[2].stream) })
+	other.Received([]byte(strings.Repeat("7\n", earlier)))
+	body, now := []byte(k.port.requests[0].Body), k.loop.Now()
+	for seq := int64(1); seq <= 2*earlier && len(k.port.closed) == 0; seq++ {
+		k.port.Reply(other.id, seq, body)
+		k.loop.Flush()
+		k.loop.Poll(time.Millisecond)
+		k.port.Tick(now+time.Duration(seq)*time.Second, port.Status{})
+		if len(k.port.closed) > 0 && seq <= earlier {
+			t.Fatalf("it has closed behind %d earlier requests", earlier-seq)
+		}
+	}
+	if len(k.port.closed) != 1 {
+		t.Error("replies to later requests keep it open")
 	}
 }

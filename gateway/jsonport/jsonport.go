@@ -71,6 +71,8 @@ type Port struct {
 	requests []port.Request
 	taken    []port.Request // by the last call of Requests
 	closed   []int64
+	numbered int64 // how many requests have been taken
+	oldest   int64 // the lowest number of those that were answered since the last tick, or 0
 
 	// Space that connections use in turn.
 	encoder encoder
@@ -87,8 +89,9 @@ type conn struct {
 	id          int64
 	line, seq   int64
 	lines       lineIndex
-	owed        map[int64]int // by sequence number, the size of each request that has no reply
-	pending     int           // the sum of those
+	owed        map[int64]debt // by sequence number, each request that has no reply
+	pending     int            // the sum of their sizes
+	newest      int64          // the number of its last request
 	known, gone bool
 	ending      bool          // no more of its lines are taken
 	since       time.Duration // its start or its end; while it is ending, its last progress
@@ -96,6 +99,12 @@ type conn struct {
 	streamsTill time.Duration
 	soughtAt    time.Duration // when it was last not paused, or was probed for that
 	inVain      time.Duration // how long, by its next probe, it has been paused with its half closed and no progress
+}
+
+// debt is a request that has no reply.
+type debt struct {
+	size   int
+	number int64 // among those of all connections
 }
 
 type answer struct {
@@ -115,7 +124,7 @@ func Open(net netio.Net, clients *quota.Clients, addr string, accepts func(passw
 
 func (p *Port) accept(stream netio.Conn) netio.Handler {
 	p.lastID++
-	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]int{}, known: p.accepts == nil, since: p.net.Now()}
+	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]debt{}, known: p.accepts == nil, since: p.net.Now()}
 	c.soughtAt = c.since
 	p.conns[c.id] = c
 	c.seat = p.clients.Arrive(c)
@@ -137,10 +146,13 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	if c == nil {
 		return
 	}
-	size, owed := c.owed[seq]
+	request, owed := c.owed[seq]
 	delete(c.owed, seq)
-	c.pending -= size
-	p.pending -= size
+	c.pending -= request.size
+	p.pending -= request.size
+	if owed && (p.oldest == 0 || request.number < p.oldest) {
+		p.oldest = request.number
+	}
 	if !owed && !c.gone && c.stream.Queued() >= dropUnread {
 		c.abandon("too many replies are unread")
 		c.close()
@@ -195,6 +207,7 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 			c.seekEnd(now)
 		}
 	}
+	p.oldest = 0
 	p.clients.Shed(p.net.Now())
 }
 
@@ -379,7 +392,9 @@ func (c *conn) take(line []byte) {
 	}
 	c.seq++
 	c.lines.add(c.seq, c.line)
-	c.owed[c.seq] = len(body) + perRequest
+	p.numbered++
+	c.newest = p.numbered
+	c.owed[c.seq] = debt{len(body) + perRequest, c.newest}
 	if p.pending >= maxPending {
 		p.beyond += len(body) + perRequest
 	}

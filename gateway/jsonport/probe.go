@@ -50,6 +50,9 @@ func (p *Port) Awaits(conn int64) bool {
 // seekEnd finds out whether the client of a long paused connection has gone, or has closed its half and waits in vain.
 // Its closing may be all that can make room, also in a node that is behind, unless the design has never heard of the connection.
 func (c *conn) seekEnd(now time.Duration) {
+	if answered := c.port.oldest; answered != 0 && answered < c.newest {
+		c.inVain = 0 // its turn may yet come
+	}
 	switch {
 	case c.seq == 0 || !c.full():
 		c.soughtAt = now
