@@ -84,3 +84,16 @@ func TestRootKeepsOutOfAFolderThatAppearsLate(t *testing.T) {
 		t.Errorf("root has left %v there", left)
 	}
 }
+
+func TestRootStaysRootInAFolderThatIsNoClusters(t *testing.T) {
+	t.Parallel()
+	tickets := design(t, "../designs/tickets")
+	cache := filepath.Join(tickets, "instep.checked.json")
+	must(t, errors.Join(os.WriteFile(filepath.Join(tickets, "cluster.toml"), nil, 0o600), os.WriteFile(cache, nil, 0o600)))
+	giveToService(t, tickets)
+	instep(t, 0, "build", tickets, "--emit", filepath.Join(t.TempDir(), "go"))
+	if len(must1(os.ReadFile(cache))) == 0 {
+		t.Error("the checks are not remembered")
+	}
+	requireServiceOwns(t, cache)
+}

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
-// Keep writes a file of the tool's own beside the design. It replaces a link of that name, and does not follow it:
+// Keep writes a file of the tool's own beside the design. It refuses a link of that name:
 // root may be building a design in another user's folder.
 func (p *Project) Keep(name string, content []byte) error {
-	name = filepath.Join(p.Dir, name)
-	_ = os.Remove(name) // if it stays, the next call says so
-	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	f, err := os.OpenFile(filepath.Join(p.Dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, 0o644)
 	if err != nil {
 		return err
 	}

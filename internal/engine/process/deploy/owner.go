@@ -7,6 +7,7 @@ import (
 	"os"
 	accounts "os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -70,13 +71,17 @@ func UsersClusterAround(name string) (found string) {
 	resolved, _ := filepath.EvalSymlinks(name) // "" if it is yet to be made
 	for _, dir := range []string{resolved, name} {
 		for ; filepath.IsAbs(dir) && dir != "/"; dir = filepath.Dir(dir) {
-			var folder, file unix.Stat_t
-			if unix.Stat(dir, &folder) == nil && folder.Uid != 0 && unix.Lstat(filepath.Join(dir, FileName), &file) == nil {
+			var folder unix.Stat_t
+			if unix.Stat(dir, &folder) == nil && folder.Uid != 0 && hasAll(dir, FileName, "bin/node") {
 				found = dir
 			}
 		}
 	}
 	return found
+}
+
+func hasAll(dir string, names ...string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return unix.Lstat(filepath.Join(dir, name), new(unix.Stat_t)) != nil })
 }
 
 // lookUpGroups gives the identity the groups that its user has after a login.
@@ -152,7 +157,7 @@ func ExplainUser(err error) error {
 	if !ActsForUser() || !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	return fmt.Errorf("%w\nroot works as user %d, who owns %s; to build or simulate that folder's design, copy it elsewhere", err, acting.user.uid, acting.dir)
+	return fmt.Errorf("%w\nroot works as user %d, who owns %s; to stay root, name no file in that folder, but a copy", err, acting.user.uid, acting.dir)
 }
 
 // AsOperator runs work on a file or folder that the operator has named, as whoever started the process. The whole
