@@ -76,8 +76,8 @@ WhileUnsure(i) == ~InMixedModel /\ i <= 3 * FaultsSoFar /\ \E n \in Node : ~sure
 PacedLulls == Silent /\ Len(chosen) % 8 = 7
 (* The operator must empty the disk of a node that is, or may yet be led, two eras behind. *)
 TermsIn(inbox) == UNION {{inbox[lane][i].term : i \in DOMAIN inbox[lane]} : lane \in DOMAIN inbox}
-TermsAbout == UNION {{term[n]} \cup TermsIn(links[n]) \cup TermsIn(pulseLinks[n]) : n \in Node}
-NoNodeIsLeftOut == ordered # <<>> => \A t \in TermsAbout : ~IsForeign(EraStart(Len(ordered), Len(ordered) - 1), t)
+TermsAbout(nodes) == UNION {{term[n]} \cup TermsIn(links[n]) \cup TermsIn(pulseLinks[n]) : n \in nodes}
+NoNodeIsLeftOut == ordered # <<>> => \A t \in TermsAbout(Node) : ~IsForeign(EraStart(Len(ordered), Len(ordered) - 1), t)
 LullsAfterTrust == PacedLulls /\ NoNodeIsLeftOut /\ Cardinality({n \in Node : applied[n] < 0}) < Majority
 SomeNodeIsHollow == \E n \in Node : applied[n] < 0
 InStorms(n) == Stormy
@@ -89,7 +89,7 @@ NodesFallIdle == Stormy \/ Now - weather.since < 400
 (* These nodes must elect a leader. One that drains is about to stop, and most disks being empty needs the operator. *)
 (* One that has missed a run of `trust` will be unsure once it hears of that.                                       *)
 CanElect(nodes) ==
-    \/ Cardinality({n \in nodes : sure[n] /\ ~draining[n] /\ \A t \in TermsAbout : ~IsLaterRun(t, term[n])}) >= Majority
+    \/ Cardinality({n \in nodes : sure[n] /\ ~draining[n] /\ \A t \in TermsAbout(nodes) : ~IsLaterRun(t, term[n])}) >= Majority
     \/ nodes = Node /\ Cardinality({n \in Node : blank[n]}) < Majority /\ \A n \in Node : ~draining[n]
 
 Leaderless == Beaters \subseteq apart
