@@ -33,7 +33,8 @@ No message, order or stored variable has changed.
 The rule `OnlyOrderedNodesOpenAnEra` has the plants `an-era-is-entered-sure` and `an-era-is-entered-with-an-armed-witness`, and `seatmodel` has `AReturningNodeStaysSure`.
 
 **Cost.** A node that missed `trust` counts as failed until it has caught up. If an ordered node fails before then, the group waits for it, or for another `trust`.
-A run that is cut short can leave sure nodes unsure, and the next must name them. A node that still runs an earlier release's store stays sure.
+A run that is cut short can leave sure nodes unsure, and [the next must name them](bug-a-repeated-trust-drops-a-sure-nodes-writes.md). A node that still runs an earlier release's store [stays sure](bug-trust-loses-writes-on-an-earlier-store.md).
+An earlier release's tool [cannot open a group](bug-an-earlier-trust-cannot-open-todays-store.md) of today's store that has a sure node.
 
 **The models.** `CanElect` no longer counts a node that has missed a run, which is that cost. A blank node can now be sure and then unsure within one boot, so in an era `BlankUntilSure` stands for a clause of `UnsureNodesKnowIt`.
 An order of `trust` in the walks may now go to a majority.

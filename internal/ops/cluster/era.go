@@ -46,9 +46,10 @@ func (f *Folder) beginEras(nodes []Node, groups []int) (map[int]int64, error) {
 	for _, g := range groups {
 		known := lineages[g]
 		if !known.has(begun[g]) {
-			known = lineage{} // a release that keeps none has run since
+			known = lineage{Sure: known.Sure} // a release that keeps none has run since
 		}
-		inEras := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Group != g || n.term < runTerms })
+		group := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Group != g })
+		inEras := slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return n.term < runTerms })
 		slices.SortStableFunc(inEras, func(a, b Node) int { return cmp.Compare(a.term, b.term) })
 		if err := requireOneHistory(inEras, known, begun[g]); err != nil {
 			return nil, err
@@ -68,7 +69,7 @@ func (f *Folder) beginEras(nodes []Node, groups []int) (map[int]int64, error) {
 			parent = eraTag(reached)
 		}
 		begun[g] = run*runTerms + (parent*eraTags+1+rand.Int64N(eraTags-1))*eraTerms
-		lineages[g] = known.then(terms, begun[g])
+		lineages[g] = known.then(terms, sureNodes(group), begun[g])
 	}
 	if err := writeByGroup(f, lineageFile, lineages); err != nil {
 		return nil, err

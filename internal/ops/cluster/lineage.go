@@ -21,6 +21,8 @@ type lineage struct {
 	Eras []int64 `json:"eras"`
 	// Unfinished says that the last has not reached all the nodes that were to get it.
 	Unfinished bool `json:"unfinished,omitempty"`
+	// Sure has the nodes that unfinished runs found sure. One that hears of the era before its order comes is sure no more.
+	Sure []int `json:"sure,omitempty"`
 }
 
 func eraOf(term int64) int64 { return term - term%eraTerms }
@@ -41,15 +43,20 @@ func (l lineage) resumes(terms []int64) (parent int64, found bool) {
 	return parent, parent != 0 && !slices.ContainsFunc(terms, hasElected)
 }
 
-// then is the lineage once an era has begun among nodes of one history, given their terms in order.
-func (l lineage) then(terms []int64, era int64) lineage {
+// then is the lineage once an era has begun among nodes of one history, given their terms in order, and the group's sure nodes.
+func (l lineage) then(terms []int64, sure []Node, era int64) lineage {
 	if !l.has(terms...) {
 		l.Eras = nil
 		for _, term := range terms {
 			l.Eras = append(l.Eras, eraOf(term))
 		}
 	}
-	return lineage{Eras: append(slices.Compact(l.Eras), era), Unfinished: true}
+	for _, n := range sure {
+		if !slices.Contains(l.Sure, n.ID) {
+			l.Sure = append(l.Sure, n.ID)
+		}
+	}
+	return lineage{Eras: append(slices.Compact(l.Eras), era), Unfinished: true, Sure: l.Sure}
 }
 
 // readByGroup reads a file of the folder that has a value for each group. One that is missing has none.

@@ -24,15 +24,21 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return err
 	}
 	defer unlock()
-	s := f.Status(ctx)
-	if nodes, err = f.leftToTrust(s, nodes); err != nil {
+	lineages, err := readByGroup[lineage](f, lineageFile)
+	if err != nil {
 		return err
-	} else if err := s.requireUnsure(nodes); err != nil {
+	}
+	s := f.Status(ctx)
+	nodes = f.leftToTrust(s, nodes, lineages)
+	if err := s.requireUnsure(nodes); err != nil {
 		return err
 	}
 	trusted := map[int][]Node{} // by group
 	var groups []int
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
+		if err := requireOnceSure(group, nodes, lineages[group[0].Group]); err != nil {
+			return err
+		}
 		chosen, err := chooseTrusted(group, nodes, f.statusNames())
 		if err != nil {
 			return err
@@ -50,7 +56,7 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return err
 	}
 	for _, g := range groups {
-		// The sure nodes go first, since no later run could name them.
+		// The sure nodes go first, so that a run which is cut short leaves few of them unsure.
 		for _, n := range append(sureNodes(s.Nodes[g*f.Replicas:(g+1)*f.Replicas]), trusted[g]...) {
 			if err := f.orderTrust(ctx, n.ID, terms[g]); err != nil {
 				return err
@@ -75,7 +81,7 @@ func sureNodes(group []Node) []Node {
 func (f *Folder) orderTrust(ctx context.Context, node int, term int64) error {
 	accepted, err := f.admin.Order(ctx, admin.Order{Node: node, Op: declare.Trust, N: term})
 	if err != nil {
-		return fmt.Errorf("%w: node %d: %w\n    hint: run the command again from this folder, once the named nodes answer", ErrUnconfirmed, node, err)
+		return fmt.Errorf("%w: node %d: %w\n    hint: run the command again from this folder, once this node and the named ones answer", ErrUnconfirmed, node, err)
 	} else if !accepted {
 		return fmt.Errorf("node %d refused the order", node)
 	}
@@ -83,10 +89,9 @@ func (f *Folder) orderTrust(ctx context.Context, node int, term int64) error {
 }
 
 // leftToTrust lets a run that was cut short be repeated. It gives the named nodes but for those that such a run has dealt with.
-func (f *Folder) leftToTrust(s *Status, named []int) ([]int, error) {
-	lineages, err := readByGroup[lineage](f, lineageFile)
-	if err != nil || !slices.ContainsFunc(s.Nodes, func(n Node) bool { return slices.Contains(named, n.ID) && lineages[n.Group].Unfinished }) {
-		return named, err
+func (f *Folder) leftToTrust(s *Status, named []int, lineages map[int]lineage) []int {
+	if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return slices.Contains(named, n.ID) && lineages[n.Group].Unfinished }) {
+		return named
 	}
 	left := slices.Clone(named)
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
@@ -98,7 +103,23 @@ func (f *Folder) leftToTrust(s *Status, named []int) ([]int, error) {
 			}
 		}
 	}
-	return left, nil
+	return left
+}
+
+// requireOnceSure refuses to trust a group without a node that answers, and that a run which was cut short found sure.
+// Such a node may have become unsure only by hearing of that run, and a spare named node would take its place.
+func requireOnceSure(group []Node, named []int, known lineage) error {
+	isNamed := func(n Node) bool { return slices.Contains(named, n.ID) }
+	if !slices.ContainsFunc(group, isNamed) {
+		return nil
+	}
+	for _, n := range group {
+		if n.Up() && n.Unsure && !isNamed(n) && slices.Contains(known.Sure, n.ID) {
+			return fmt.Errorf("nothing was changed: node %d was sure in a run of trust that was cut short, and may hold writes that the named nodes lack\n"+
+				"    hint: name node %[1]d too; to give up what only it holds, stop host %d instead", n.ID, n.Host)
+		}
+	}
+	return nil
 }
 
 func (s *Status) requireUnsure(nodes []int) error {

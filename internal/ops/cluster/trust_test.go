@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/model/project"
 	"instep/internal/selftest/known"
 	"instep/internal/selftest/porttest"
 	"instep/runtime/declare"
@@ -57,8 +60,8 @@ func TestTrustKeepsWhatANamedNodeHolds(t *testing.T) {
 
 // staleSureNode leaves a group of three in which only node 0 has the key k, and is slow to run for election.
 // Node 1 is empty, and both are unsure. Node 2 is stopped, and will be sure of a disk from before k.
-func staleSureNode(t *testing.T) *Folder {
-	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
+func staleSureNode(t *testing.T, design string) *Folder {
+	f, _ := upStore(t, deploy.Plan{Groups: 1, Replicas: 3}, must(project.Open(design)))
 	awaitLevel(t, f)
 	succeed(t, syscall.Kill(f.Status(t.Context()).Nodes[2].Pid, syscall.SIGKILL))
 	eventually(t, "two served", func() bool { return !f.Running(2) && f.Status(t.Context()).Serving == 1 })
@@ -74,7 +77,7 @@ func staleSureNode(t *testing.T) *Folder {
 }
 
 func TestTrustRefusesWhileOnlyItsPeersReachANode(t *testing.T) {
-	f := staleSureNode(t)
+	f := staleSureNode(t, storeDesign)
 	succeed(t, f.Start(2))
 	eventually(t, "it was connected", func() bool {
 		s := f.Status(t.Context())
@@ -112,7 +115,22 @@ func TestOnlyAHostThatShowsNoLifeIsAbsent(t *testing.T) {
 }
 
 func TestASureNodeThatReturnsDuringTrustLeavesTheNamedNodesWrites(t *testing.T) {
-	f := staleSureNode(t)
+	expect(t, connect(t, returnDuringTrust(t, storeDesign)), "exists k", "1")
+}
+
+func TestAReleasedStoreKeepsTheNamedNodesWritesToo(t *testing.T) {
+	dir := t.TempDir()
+	succeed(t, exec.Command("tar", "-xzf", "../../../e2e/testdata/releases/513a21a5.tar.gz", "-C", dir, "--no-same-owner", "./design").Run())
+	var wrong error
+	if must(connect(t, returnDuringTrust(t, filepath.Join(dir, "design"))).Exists(t.Context(), "k").Result()) == 0 {
+		wrong = errors.New("trust succeeded, and a named node's key is gone")
+	}
+	known.Issue(t, "trust-loses-writes-on-an-earlier-store", wrong)
+}
+
+// returnDuringTrust trusts the unsure nodes of staleSureNode, and starts the sure one meanwhile.
+func returnDuringTrust(t *testing.T, design string) *Folder {
+	f := staleSureNode(t, design)
 	tool, trusted := must(Open(f.Dir)), make(chan error, 1)
 	go func() { trusted <- tool.Trust(t.Context(), []int{0, 1}) }()
 	eventually(t, "the empty node was sure", func() bool { return f.Status(t.Context()).Nodes[1].Vars["sure"] == true })
@@ -129,7 +147,7 @@ func TestASureNodeThatReturnsDuringTrustLeavesTheNamedNodesWrites(t *testing.T) 
 	// A restart ends the drain.
 	kill(t, f, 0)
 	succeed(t, f.Start(0), <-trusted)
-	expect(t, connect(t, f), "exists k", "1")
+	return f
 }
 
 func kill(t *testing.T, f *Folder, node int) {
@@ -140,7 +158,7 @@ func kill(t *testing.T, f *Folder, node int) {
 
 // The node that is sure already needs an order too, or it would not count in the new era.
 func TestTrustOpensAGroupWithASureNode(t *testing.T) {
-	f := staleSureNode(t)
+	f := staleSureNode(t, storeDesign)
 	kill(t, f, 1)
 	kill(t, f, 0)
 	succeed(t, f.Start(0), f.Start(2))
@@ -342,6 +360,70 @@ func TestATrustThatWasCutShortCanBeRepeated(t *testing.T) {
 	expect(t, connect(t, f), "get k", "acknowledged")
 	succeed(t, f.Start(3), f.Start(4))
 	awaitLevel(t, f)
+}
+
+// Of five nodes, 0 is sure and stale, 1 is sure and has the key k, and the rest are empty. The first run orders only node 0.
+func TestARepeatedTrustKeepsWhatASureNodeHeld(t *testing.T) {
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 5})
+	awaitLevel(t, f)
+	kill(t, f, 0)
+	eventually(t, "four served", func() bool { return f.Status(t.Context()).Serving == 1 })
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	eventually(t, "the second had the write", func() bool { return f.Status(t.Context()).Nodes[1].Lag == 0 })
+	must(f.Down(t.Context()))
+	succeed(t, os.RemoveAll(f.DataDir(2)), os.RemoveAll(f.DataDir(3)), f.Start(0), f.Start(1), f.Start(2), f.Start(3))
+	eventually(t, "two of four were sure", func() bool {
+		nodes := f.Status(t.Context()).Nodes
+		return len(sureNodes(nodes)) == 2 && nodes[2].Unsure && nodes[3].Unsure
+	})
+	terms := must(f.beginEras(f.Status(t.Context()).Nodes, []int{0}))
+	succeed(t, f.orderTrust(t.Context(), 0, terms[0]))
+	eventually(t, "the second was unsure", func() bool { return f.Status(t.Context()).Nodes[1].Unsure })
+	if err := f.Trust(t.Context(), []int{2, 3}); err == nil {
+		expect(t, connect(t, f), "exists k", "1")
+		t.Fatal("trust went on")
+	} else if !strings.Contains(err.Error(), "name node 1 too") {
+		t.Fatalf("trust gave %v", err)
+	}
+	succeed(t, f.Trust(t.Context(), []int{1, 2}))
+	expect(t, connect(t, f), "get k", "acknowledged")
+}
+
+func TestOnlyAnUnfinishedRunAsksForItsSureNodes(t *testing.T) {
+	f := &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}}
+	refuses := func(answers bool, named ...int) bool {
+		group := []Node{{ID: 0, up: answers, Unsure: answers}, {ID: 1, up: true, Unsure: true}}
+		return requireOnceSure(group, named, must(readByGroup[lineage](f, lineageFile))[0]) != nil
+	}
+	must(f.beginEras([]Node{{ID: 0, up: true}}, []int{0}))
+	must(f.beginEras([]Node{{ID: 0}}, []int{0}))
+	if !refuses(true, 1) {
+		t.Error("a second unfinished run forgot the node")
+	}
+	if refuses(true, 0, 1) || refuses(false, 1) || refuses(true, 7) {
+		t.Error("it asked for a node that is named, stopped, or of another group")
+	}
+	succeed(t, f.finishEra(0))
+	if refuses(true, 1) {
+		t.Error("it asked for a node of a finished run")
+	}
+}
+
+// The group has been trusted before. One node has only heard of a run that is cut short, and another stays away.
+func TestANodeThatHeardOfAnUnfinishedTrustFollowsTheNext(t *testing.T) {
+	f := &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}}
+	away := must(f.beginEras(nil, []int{0}))[0] + 3
+	succeed(t, f.finishEra(0))
+	heard := must(f.beginEras([]Node{{term: away}}, []int{0}))[0]
+	next := must(f.beginEras([]Node{{term: heard}, {term: heard}}, []int{0}))[0]
+	if isForeign(next, away) {
+		t.Errorf("the node that is away, in term %d, ignores term %d", away, next)
+	}
+	var wrong error
+	if isForeign(next, heard) {
+		wrong = fmt.Errorf("a node in term %d ignores term %d", heard, next)
+	}
+	known.Issue(t, "a-repeated-trust-shuts-out-a-node", wrong)
 }
 
 func TestAnEraThatHasElectedNobodyIsNoParent(t *testing.T) {

@@ -48,6 +48,7 @@ func TestEachMistakeBreaksAPromise(t *testing.T) {
 		{"SureNodesAreNotCounted", "trust", trust, "NamedWritesAreKept"},
 		{"AnyNodeMayBeLeftOut", "trust", trust, "NamedWritesAreKept"},
 		{"AReturningNodeStaysSure", "trust", trust, "NamedWritesAreKept"},
+		{"AnUnfinishedRunIsForgotten", "trust", "Nodes = 5 Runs = 2", "NamedWritesAreKept"},
 		{"OnlyNamesLinkEras", "eras", one, "NoRunIsRefused"},
 		{"AnUnfinishedEraIsAParent", "eras", one, "UnfinishedRunsLeaveNoNodeBehind"},
 		{"AKnownEraFollowsAnyOther", "eras", two, "TheHigherLogIsTheLater"},

@@ -5,6 +5,7 @@
 (* is as high as each of theirs, and the leader overwrites all the others.   *)
 (* A node that gives the tool no answer may come back, sure, at any time.    *)
 (* It is unsure once it is in the era of a run that gave it no order.        *)
+(* A run may be cut short. The next must keep what that one was to keep.     *)
 EXTENDS Integers, FiniteSets
 
 CONSTANTS Nodes, Runs
@@ -22,7 +23,8 @@ Majority == Nodes \div 2 + 1
         sure \in {nodes \in SUBSET Node : Cardinality(nodes) < Majority},
         orders = {},     \* yet to be given
         era = [n \in Node |-> 0],
-        promised = {},   \* named in a run that was not refused
+        promised = {},   \* named, or found sure, in a run that was not refused
+        onceSure = {},   \* found sure by runs that have not finished
         leader = 0, runs = 0;
 
     define {
@@ -41,14 +43,19 @@ Majority == Nodes \div 2 + 1
     run:
         while (leader = 0) {
             either with (named \in SUBSET (present \ sure) \ {{}}, chosen \in Choices(named)) {
-                await orders = {} /\ runs < Runs;
+                await runs < Runs;
+                await onceSure \subseteq sure \cup named \/ Plant = "AnUnfinishedRunIsForgotten";
+                \* The operator names the same nodes again, and maybe more.
+                await orders # {} => promised \ onceSure \subseteq sure \cup named;
                 runs := runs + 1;
                 orders := chosen \cup (sure \cap present);
-                promised := promised \cup named;
+                onceSure := onceSure \cup (sure \cap present);
+                promised := promised \cup named \cup onceSure;
             } or with (n \in orders) {
                 sure := sure \cup {n};
                 era[n] := runs;
                 orders := orders \ {n};
+                if (orders = {}) { onceSure := {}; };
             };
         };
     }
