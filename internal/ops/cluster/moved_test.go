@@ -88,6 +88,56 @@ func TestTheOriginalOfATrialStartsWithoutItsNote(t *testing.T) {
 	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
 }
 
+func TestTheAdviceAfterATrialHelpsWithoutAReboot(t *testing.T) {
+	p := stoppedPurse(t)
+	noError(t, p.copyTo(t.TempDir()).upAndDown())
+	note := filepath.Join(p.Dir, "run", "host-0.1.home")
+	p.requireRefusal(note + ", and also " + p.Witness(0) + "*")
+	for _, file := range append(must(filepath.Glob(p.Witness(0)+"*")), note) {
+		noError(t, os.Remove(file))
+	}
+	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	p.requireGap(false)
+}
+
+// upAndDown gives the error of a start, and keeps the witness.
+func (p purse) upAndDown() error {
+	_, err := Up(p.t.Context(), Options{Dir: p.Dir})
+	must(p.Down(p.t.Context()))
+	return err
+}
+
+func TestATrialOfACopyLeavesItsOriginalAbleToStart(t *testing.T) {
+	p := stoppedPurse(t)
+	trial := p.copyTo(t.TempDir())
+	succeed(t, os.Remove(filepath.Join(trial.Dir, "run", "host-0.1.home")), trial.upAndDown())
+	wrong := p.upAndDown()
+	noError(t, os.RemoveAll(p.WitnessDir()))
+	p.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	p.requireGap(false)
+	known.Issue(t, "a-trial-of-a-copy-locks-out-the-original", wrong)
+}
+
+func TestALiveFolderStartsAfterChangingPlacesWithItsOriginal(t *testing.T) {
+	p := stoppedPurse(t)
+	other, between := p.copyTo(t.TempDir()), filepath.Join(t.TempDir(), "between")
+	other.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	succeed(t, os.Rename(p.Dir, between), os.Rename(other.Dir, p.Dir), os.Rename(between, other.Dir))
+	wrong := p.upAndDown()
+	noError(t, os.Remove(filepath.Join(p.Dir, "run", "host-0.1.home")))
+	p.payOnce("<<3, {0, 1}, FALSE, 3>>")
+	other.requireRefusal("has since run in")
+	known.Issue(t, "swapped-folders-are-both-refused", wrong)
+}
+
+func TestACopyIsNotBehindAnOriginalThatHasLostTheSameData(t *testing.T) {
+	p := stoppedPurse(t)
+	noError(t, os.RemoveAll(p.DataDir(0)))
+	moved := p.copyTo(t.TempDir())
+	_, wrong := must(machine.Open(moved.Dir)).RequireHome(0)
+	known.Issue(t, "a-copy-with-one-lost-disk-locks-both-folders", wrong)
+}
+
 // requireGap compares whether a boot says that the folder was old.
 func (p purse) requireGap(want bool) {
 	p.t.Helper()

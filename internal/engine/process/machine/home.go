@@ -87,13 +87,12 @@ func isSameFile(a, b string) bool {
 // With ErrMoved it gives the home's receipt, if it has found one.
 func (m Machine) RequireHome(host int) (*record.Receipt, error) {
 	t, err := m.followNotes(host)
-	note := m.homeNote(m.Dir, host)
 	switch {
 	case err != nil:
 		return nil, err
 	case t.gone != "":
 		return nil, fmt.Errorf("the host has since run in %s, where its folder no longer is "+
-			"(if that was only a trial, or its data is now here, delete %s); %w", t.gone, note, ErrMoved)
+			"(if its data is now here, delete %s; %s); %w", t.gone, m.homeNote(m.Dir, host), m.trialAdvice(host), ErrMoved)
 	case t.last == "":
 		return nil, nil
 	}
@@ -107,7 +106,13 @@ func (m Machine) RequireHome(host int) (*record.Receipt, error) {
 			return nil, err
 		}
 	}
-	return flushed, fmt.Errorf("the host has since run in %s (if either folder is only for a trial, delete %s); %w", t.last, note, ErrMoved)
+	return flushed, fmt.Errorf("the host has since run in %s (%s); %w", t.last, m.trialAdvice(host), ErrMoved)
+}
+
+// trialAdvice says how to part this folder from a copy. The two share a witness and a tail, so each makes the other look old.
+func (m Machine) trialAdvice(host int) string {
+	return fmt.Sprintf("if either folder is only for a trial, delete %s, and also %s* whenever you change between them",
+		m.homeNote(m.Dir, host), m.Witness(host))
 }
 
 // TryHome gives the error that MakeHome would, and changes no note. A boot that could not be followed by MakeHome
@@ -137,7 +142,7 @@ func (m Machine) changeNotes(host int, write func(name, text string) error) erro
 		}
 		if err := write(m.homeNote(t.last, host), movedTo+here); err != nil {
 			return fmt.Errorf("the host last ran in %s, which could start again without what is confirmed here: %w; "+
-				"make that folder writable or delete it, or delete %s if this is only a trial", t.last, err, note)
+				"make that folder writable or delete it (%s)", t.last, err, m.trialAdvice(host))
 		}
 	}
 	return write(note, ranIn+here)
