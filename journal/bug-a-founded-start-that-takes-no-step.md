@@ -6,8 +6,9 @@
 
 **Cause.** The gate looked at the initial states and their constraints, and not at whether a node read its boot from there.
 
-**Fix.** `coverage/founding.go` asks whether a check could leave its founded start unused: it has a constraint or its own `Next`, and either other starts, or one of those reads a boot or `FaultsSoFar`.
+**Fix.** `coverage/founding.go` asks whether a check could leave its founded start unused: it has a constraint or its own `Next`, and other starts.
 Then each role that reads a boot must take a step that reads it while all boots are founded. A probe behind the read notes that.
+A check in which one of those reads a boot or `FaultsSoFar` [does not count](bug-one-founded-read-stands-for-all.md).
 
 **Why not in every check.** A right design may never finish such a step, as when it reads its boot only in `await boot[self] # "founded"`. In a check of the kind above, that design needs a waiver or a second check.
 

@@ -23,8 +23,8 @@ func (f *finder) findFoundings(placed *layout.Layout, checks []Evidence) {
 			wentOn := func(p *ir.Process) bool { return readsBoot(p, v) == isRead && f.happened[foundedEvent(p, v)] }
 			if !slices.ContainsFunc(role.Processes, wentOn) {
 				f.add(v.Pos, "founding of "+v.Name,
-					fmt.Sprintf(`the nodes of a new cluster all read "founded" from %s and from any other boot, but no check started so and went on`, v.Short),
-					fmt.Sprintf("let each boot start as Boots(ids) in %s, and let its specification and its constraints allow a step that reads it", f.config(checks)))
+					fmt.Sprintf(`the nodes of a new cluster all read "founded" from %s and from any other boot, but no check is known to have started so and gone on`, v.Short),
+					fmt.Sprintf("let each boot start as Boots(ids) in %s, and let its Next and its constraints allow a step that reads it, without using a boot or FaultsSoFar", f.config(checks)))
 			}
 		}
 	}
@@ -33,16 +33,17 @@ func (f *finder) findFoundings(placed *layout.Layout, checks []Evidence) {
 func foundedEvent(p *ir.Process, boot *ir.Var) event { return event{founded: p.Name + " " + boot.Name} }
 
 // probeFoundings notes that the nodes of d start founded, if they can. If the search may go on only from other starts,
-// or only after a fault, it puts a probe behind each read of a boot instead.
+// it puts a probe behind each read of a boot instead. It notes nothing if the configuration can tell a new cluster
+// from others, and so leave out any one of its steps.
 func (p *Probes) probeFoundings(d *ir.Design, settings project.Settings) {
 	processes := compiled.Processes(d, settings)
 	boots := standardBoots(processes)
 	founded, hasOthers := foundedStart(d, boots)
-	if founded == nil {
+	cutoffs := cutoffsOf(d.Model)
+	if founded == nil || slices.ContainsFunc(cutoffs, func(e *ir.Expr) bool { return seesFaults(e, boots) }) {
 		return
 	}
-	cutoffs := cutoffsOf(d.Model)
-	mayAvoid := slices.ContainsFunc(cutoffs, func(e *ir.Expr) bool { return hasOthers || seesFaults(e, boots) })
+	mayAvoid := hasOthers && len(cutoffs) > 0
 	isNew := &ir.Expr{Op: ir.OpAnd}
 	for i, v := range boots {
 		isNew.Args = append(isNew.Args, testFounded(&ir.Expr{Op: ir.OpVar, Pos: v.Pos, Var: v}, founded[i]))

@@ -57,6 +57,30 @@ func TestOneInitialStateMustHaveEveryBootFounded(t *testing.T) {
 	}
 }
 
+func TestOneFoundedReadDoesNotStandForAll(t *testing.T) {
+	const design = `---- MODULE M ----
+EXTENDS Integers, Instep
+(* --mpcal M {
+    archetype Node(ref boot[_]) variables early = "nothing", seen = "nothing"; { a: early := boot[self]; b: seen := boot[self]; }
+    variables boots \in {Boots({1, 2}), [n \in {1, 2} |-> [state |-> "blank", armed |-> FALSE]]};
+    process (A \in {1, 2}) == instance Node(ref boots[_]) mapping @1[_] via Boot;
+} *)
+Safe == seen[1] # "founded"
+OneNode == boots[1].state = "founded" => early'[1] = "nothing"
+OneRead == boots[1].state = "founded" => UNCHANGED seen
+BeforeAFault == FaultsSoFar' = 0 => UNCHANGED seen
+====`
+	for _, constraint := range []string{"OneNode", "OneRead", "BeforeAFault"} {
+		got, err := foundings(t, map[string]string{
+			"M.tla": design,
+			"M.cfg": "ACTION_CONSTRAINT " + constraint + "\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
+		})
+		if err != nil || strings.Join(got, ", ") != "founding of boots" {
+			t.Errorf("with %s the holes are %q: %v", constraint, got, err)
+		}
+	}
+}
+
 // foundings names the holes of that kind in a design.
 func foundings(t *testing.T, files map[string]string) (names []string, err error) {
 	dir := t.TempDir()
@@ -92,7 +116,8 @@ func TestAFoundedStartMustTakeAStep(t *testing.T) {
 		"SPECIFICATION Guarded":                 both,
 		"CONSTRAINT Early":                      both,
 		crash + "ACTION_CONSTRAINT AfterAFault": both,
-		crash + "ACTION_CONSTRAINT Safe":        "",
+		crash + "ACTION_CONSTRAINT Safe":        both,
+		crash + "ACTION_CONSTRAINT Shallow":     "",
 		crash + "ACTION_CONSTRAINT SomeBlank":   both,
 		crash + "CONSTRAINT Shallow":            "",
 	} {
