@@ -20,7 +20,7 @@
 
 `promise/effects.go` refuses, from the text, an assignment to another resource, to a node's state or to another mailbox, and a look at another mailbox outside a bound.
 
-**Limit.** It is no proof: a macro could compute a larger threshold from small numbers, or need three senders to go wrong. A proof would compare macro and link in each state of the search; that was not built.
+**Limit.** It is no proof: a macro can [go wrong beyond the trials](bug-a-macro-goes-wrong-beyond-its-trials.md).
 
 **Tests.** Those of `promise/delivery_test.go`. The case "a recursive operator" of `TestAnOwnMacroIsAHoleUnlessItPassesATrial` was a stack that expected no hole. It now expects one, and a queue has taken its name.
 

@@ -53,23 +53,6 @@ func (a access) readsOthers() (reads bool) {
 	return reads
 }
 
-// withoutBounds is the macro of a without the awaits that only bound the model: those on which a whole write waits and,
-// on a lossy link, those in its branches.
-func (t *trial) withoutBounds(a access) []ir.Stmt {
-	_, model := ir.Access(a.stmt)
-	isAwait := func(s ir.Stmt) bool {
-		_, ok := s.(*ir.Await)
-		return ok
-	}
-	switch {
-	case a.isRead():
-		return model
-	case t.Kind == layout.KindLink:
-		return ir.Rewrite(model, func(s ir.Stmt) []ir.Stmt { return slices.DeleteFunc([]ir.Stmt{s}, isAwait) })
-	}
-	return slices.DeleteFunc(slices.Clone(model), isAwait)
-}
-
 // sends reports whether a puts a message on a link.
 func (a access) sends() bool {
 	how := a.how.Access()

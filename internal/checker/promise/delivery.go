@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/model/layout"
 )
@@ -18,6 +17,10 @@ const (
 	mostRun  = 400 // the same, if the macros have large numbers
 	mixedRun = 4   // messages in the runs of two senders
 	mostKept = 8   // states of the variable that a run goes on from
+
+	// A write and a read may build this many items, times the square of the length of the run.
+	// A macro that chooses a place or two in its queue stays below that, and one that chooses a subset or an order does not.
+	mostWork = 32
 )
 
 // traffic is something that a real link can do. The n-th message is sent by senders[n], and they are read in some order.
@@ -25,6 +28,7 @@ type traffic struct {
 	senders []access
 	order   []int
 	window  int // how many are sent ahead, if the macros let them
+	enough  int // if not 0, the run may end after so many, should more be too much work
 }
 
 func inOrder(window int, senders ...access) traffic {
@@ -32,7 +36,7 @@ func inOrder(window int, senders ...access) traffic {
 	for n := range order {
 		order[n] = n
 	}
-	return traffic{senders, order, window}
+	return traffic{senders: senders, order: order, window: window}
 }
 
 // judgeOrder requires that what a and any other sender send can be read in the order sent.
@@ -43,11 +47,15 @@ func (t *trial) judgeOrder(key value.Value, a, read access, senders []access) {
 	}
 	// A long run costs more, so the first sender of each view stands for the others.
 	n := mixedRun
+	enough := 0
 	if i := slices.IndexFunc(senders, func(b access) bool { return b.view == a.view }); senders[i].node == a.node {
-		n = t.runLength(a, read)
+		enough = t.enoughMessages(a, read)
+		n = max(leastRun, enough)
 	}
 	for _, window := range []int{1, 2, n} {
-		runs = append(runs, inOrder(window, slices.Repeat([]access{a}, n)...))
+		run := inOrder(window, slices.Repeat([]access{a}, n)...)
+		run.enough = enough
+		runs = append(runs, run)
 	}
 	t.requireDelivery(t.followsAll(key, read, runs) && t.reachesAll(key, a, read), a, read)
 }
@@ -67,43 +75,6 @@ func (t *trial) requireDelivery(passed bool, a, read access) {
 	t.require(passed, a, p)
 }
 
-// runLength is a number of messages that takes the macros past each number that they or their variable have, but for bounds.
-func (t *trial) runLength(accesses ...access) int {
-	largest := int64(0)
-	var note func(v value.Value)
-	note = func(v value.Value) {
-		if v.IsInt() {
-			largest = max(largest, v.Int(), -v.Int())
-		} else if v.IsFunc() || v.Kind() == value.KindSet {
-			for _, part := range v.Items() {
-				note(part)
-			}
-		}
-	}
-	note(t.initial)
-	for _, a := range accesses {
-		if !a.isOwn() {
-			continue
-		}
-		inIndex := map[*ir.Expr]bool{}
-		ir.Reach(func(e *ir.Expr) { inIndex[e] = true }, ir.Operands(a.stmt)[0])
-		ir.ReachStmts(t.withoutBounds(a), func(e *ir.Expr) {
-			if !inIndex[e] && t.program.IsConstant(e) {
-				if v := t.constant(e, a); !v.IsNone() && v.IsInt() {
-					note(v)
-				}
-			}
-		})
-	}
-	if largest >= mostRun-1 {
-		for _, a := range accesses {
-			t.untried(a, fmt.Sprintf("it has the number %d, and not just in an `await` of its write", largest))
-		}
-		return leastRun
-	}
-	return max(leastRun, int(largest)+2)
-}
-
 // mixes lists the ways in which two senders can send a few messages, and those can be read with each sender's in order.
 // The reads of the first list are in the order sent.
 func mixes(a, b access) (plain, overtaking []traffic) {
@@ -115,7 +86,7 @@ func mixes(a, b access) (plain, overtaking []traffic) {
 			lanes[pattern>>n&1] = append(lanes[pattern>>n&1], n)
 		}
 		for _, order := range interleavings(lanes[0], lanes[1]) {
-			runs := []traffic{{senders, order, 2}, {senders, order, mixedRun}}
+			runs := []traffic{{senders: senders, order: order, window: 2}, {senders: senders, order: order, window: mixedRun}}
 			if slices.IsSorted(order) {
 				plain = append(plain, runs...)
 			} else {
@@ -155,6 +126,10 @@ func (t *trial) follows(key value.Value, read access, run traffic) bool {
 			if kept := likeliest(written, unread, sent+1); len(kept) > 0 {
 				states = kept
 				sent++
+				if t.endsEarly(key, read, run, states[0], sent) {
+					run.senders = run.senders[:sent]
+					run.order = run.order[:sent]
+				}
 				continue
 			}
 			if !t.isFull(key, a, read, written, sent-done) {
@@ -168,6 +143,27 @@ func (t *trial) follows(key value.Value, read access, run traffic) bool {
 		done++
 	}
 	return len(states) > 0
+}
+
+// endsEarly reports whether run must send no more, since the macros have too much work in the state that it has reached.
+// They are untried if it has not sent enough by then.
+func (t *trial) endsEarly(key value.Value, read access, run traffic, state value.Value, sent int) bool {
+	n := len(run.senders)
+	if run.enough == 0 || sent < mixedRun || sent == n {
+		return false
+	}
+	before := t.arena.Bulk
+	ways := len(t.write([]value.Value{state}, run.senders[sent], key, numbered(sent)))
+	ways += len(t.run([]value.Value{state}, read, key, numbered(sent-1), func(value.Value) bool { return true }))
+	if t.arena.Bulk-before+ways*sent <= mostWork*n*n {
+		return false
+	}
+	if sent < run.enough {
+		for _, a := range []access{run.senders[sent], read} {
+			t.untried(a, fmt.Sprintf("it has too many choices to be tried with more than %d messages, and its numbers call for %d", sent, run.enough))
+		}
+	}
+	return true
 }
 
 // isFull reports whether a write that could not add its message to those held has met a bound. It led to the states written.
@@ -214,7 +210,7 @@ func likeliest(states []value.Value, unread []int, sent int) (best []value.Value
 	}
 	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Or(a.held-b.held, a.unordered-b.unordered) })
 	for _, r := range all {
-		if len(best) < mostKept && !slices.ContainsFunc(best, func(v value.Value) bool { return value.Equal(v, r.state) }) {
+		if len(best) < mostKept && !has(best, r.state) {
 			best = append(best, r.state)
 		}
 	}

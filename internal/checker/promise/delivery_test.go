@@ -1,10 +1,12 @@
 package promise_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"instep/internal/model/project"
+	"instep/internal/selftest/known"
 )
 
 func TestAMacroThatLacksADeliveryOfTheRealLinkIsAHole(t *testing.T) {
@@ -52,6 +54,90 @@ func TestAMacroThatLacksADeliveryOfTheRealLinkIsAHole(t *testing.T) {
 			if got := g.holes(t); got != g.want {
 				t.Errorf("the holes are %q, and not %q", got, g.want)
 			}
+		})
+	}
+}
+
+func TestAMacroWithVeryManyChoicesIsJudged(t *testing.T) {
+	const (
+		lossy   = `kind = "link"`
+		takeAny = `with (i \in DOMAIN $variable, m = $variable[i], lost \in %s) { $variable := Without($variable, lost \cup {i}); yield m; }`
+		lose    = `with (q = Append($variable, $value), lost \in %s) { yield Without(q, lost); }`
+		shuffle = `with (q = Append($variable, $value), p \in Permutations(DOMAIN q)) { yield [i \in DOMAIN q |-> q[p[i]]]; }`
+	)
+	takeOne := fmt.Sprintf(takeAny, "{{}}")
+	for name, g := range map[string]gated{
+		"a write that loses any":       {settings: lossy, read: takeOne, write: fmt.Sprintf(lose, `SUBSET DOMAIN q`)},
+		"a write that filters subsets": {settings: lossy, read: takeOne, write: fmt.Sprintf(lose, `{s \in SUBSET DOMAIN q : \A i, j \in s : i = j}`)},
+		"a read that loses any": {
+			settings: lossy, read: fmt.Sprintf(takeAny, `SUBSET DOMAIN $variable`), write: `either { yield $variable; } or { ` + keep + ` }`,
+		},
+		"a write that chooses five": {settings: lossy, read: takeOne, write: `with (q = Append($variable, $value), D = 0..Len(q),
+			a \in D, b \in D, c \in D, d \in D, e \in D) { yield Without(q, {a, b, c, d, e}); }`},
+		"a shuffle":                     {write: shuffle},
+		"a shuffle that overflows":      {write: `if (Len($variable) = 4) { yield $variable; } else { ` + shuffle + ` }`, want: "delivery"},
+		"a shuffle that overflows late": {write: `if (Len($variable) = 15) { yield $variable; } else { ` + shuffle + ` }`, want: "untried macro"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := g.holes(t); got != g.want {
+				t.Errorf("the holes are %q, and not %q", got, g.want)
+			}
+		})
+	}
+}
+
+func TestALargeNumberPassesOnlyAsABound(t *testing.T) {
+	const (
+		untried    = "untried macro"
+		capped     = `x = [n \in 1..2 |-> [q |-> <<>>, cap |-> 1024]]`
+		takeCapped = `await $variable.q # <<>>; with (m = Head($variable.q)) { $variable.q := Tail($variable.q); yield m; }`
+		keepCapped = `yield [$variable EXCEPT !.q = Append(@, $value)];`
+		hasRoom    = `await Len($variable.q) <= $variable.cap; `
+	)
+	for name, g := range map[string]gated{
+		"in a field": {declare: capped, read: takeCapped, write: hasRoom + keepCapped},
+		"in a with":  {write: `with (size = 1024, room = size - Len($variable)) { await room > 0; ` + keep + ` }`},
+		"in an if":   {write: `if (Len($variable) < 1000) { ` + keep + ` } else { await FALSE; }`},
+		"in a guard": {write: `if (Len($variable) >= 1000) { await FALSE; }; ` + keep},
+
+		"a field that drops": {
+			declare: capped, read: takeCapped, want: untried,
+			write: hasRoom + `if (Len($variable.q) = $variable.cap) { yield $variable; } else { ` + keepCapped + ` }`,
+		},
+		"a field that stops the read": {declare: capped, read: `await Len($variable.q) < $variable.cap; ` + takeCapped, write: hasRoom + keepCapped, want: untried},
+		"a with that drops": {
+			write: `with (room = 1024 - Len($variable)) { await room >= 0; yield IF room = 0 THEN $variable ELSE Append($variable, $value); }`, want: untried,
+		},
+		"an if that drops":      {write: `if (Len($variable) < 1000) { ` + keep + ` } else { yield $variable; }`, want: untried},
+		"a drop within a bound": {write: `if (Len($variable) < 1000) { yield IF Len($variable) = 30 THEN $variable ELSE Append($variable, $value); } else { await FALSE; }`, want: "delivery"},
+		"a bound beside a drop": {write: `either { if (Len($variable) < 1000) { ` + keep + ` } else { await FALSE; } } or { yield $variable; }`, want: untried},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := g.holes(t); got != g.want {
+				t.Errorf("the holes are %q, and not %q", got, g.want)
+			}
+		})
+	}
+}
+
+func TestAMacroThatGoesWrongBeyondTheTrialsIsAHole(t *testing.T) {
+	for name, g := range map[string]gated{
+		"a computed threshold": {write: `yield IF Len($variable) \div 6 = 6 THEN $variable ELSE Append($variable, $value);`},
+		"three senders": {
+			declare: `x = [n \in 1..2 |-> [q |-> <<>>, from |-> {}]]`,
+			nodes:   "1..4",
+			step:    `if (self # 2) { x[2] := self; } else { got := x[self]; }`,
+			read:    `with (i \in DOMAIN $variable.q, m = $variable.q[i]) { $variable.q := Without($variable.q, {i}); yield m; }`,
+			write: `with (from = $variable.from \cup {self}) {
+				yield [q |-> IF from = {1, 3, 4} THEN $variable.q ELSE Append($variable.q, $value), from |-> from]; }`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var wrong error
+			if g.holes(t) == "" {
+				wrong = errors.New("the gate finds no hole in a reliable link that must drop a message")
+			}
+			known.Issue(t, "a-macro-goes-wrong-beyond-its-trials", wrong)
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
+	"instep/internal/front/value"
 	"instep/internal/model/eval"
 	"instep/internal/model/layout"
 	"instep/internal/model/project"
@@ -78,14 +79,15 @@ func Find(d *ir.Design, placed *layout.Layout, liveness bool, checks ...Model) (
 // try runs the trials of each resource that compiled code uses through a macro of the design's own.
 func try(d *ir.Design, placed *layout.Layout) (all []*trial) {
 	program := eval.New(d)
-	machine := program.Machine()
+	arena := value.NewArena(1 << 15)
+	machine := program.MachineOn(arena)
 	mapped := ownMapped(d)
 	for _, r := range placed.Resources {
 		if !mapped[r.Var] {
 			continue
 		}
 		t := &trial{
-			Resource: r, design: d, program: program, machine: machine,
+			Resource: r, design: d, program: program, machine: machine, arena: arena,
 			macros: map[use]*eval.Macro{}, outcome: outcome{passed: map[string]bool{}},
 		}
 		t.findAccesses(placed)

@@ -29,6 +29,7 @@ type trial struct {
 	design   *ir.Design
 	program  *eval.Program
 	machine  *eval.Machine
+	arena    *value.Arena // the machine's, which counts the items of its large values
 	macros   map[use]*eval.Macro
 	accesses []access
 	reached  map[diag.Pos]bool // the statements of those

@@ -24,6 +24,7 @@ const (
 type gated struct {
 	read, write, step, declare, keys, settings, config string
 	otherConfig                                        string // if set, there is a second check
+	nodes                                              string // their ids, if not 1..2
 	want                                               string
 }
 
@@ -43,8 +44,9 @@ func (g gated) holes(t *testing.T) string {
 	return holesOfX(t, map[string]string{
 		"other.cfg": safe + g.otherConfig,
 		"M.tla": fmt.Sprintf(`---- MODULE M ----
-EXTENDS Integers, Sequences, Bags, Instep
+EXTENDS Integers, Sequences, Bags, TLC, Instep
 CONSTANT Size
+Without(q, lost) == LET at == SelectSeq([i \in DOMAIN q |-> i], LAMBDA i : i \notin lost) IN [i \in DOMAIN at |-> q[at[i]]]
 RECURSIVE Last(_)
 Last(s) == IF Len(s) = 1 THEN s[1] ELSE Last(Tail(s))
 Same(m) == m
@@ -53,10 +55,10 @@ Stamp(m) == [m EXCEPT !.from = 1]
     mapping macro Own { read { %s } write { %s } }
     archetype Node(ref x%s) variables got = 0, me = self; { act: %s; }
     variables %s;
-    process (N \in 1..2) == instance Node(ref x%[3]s) mapping @1%[3]s via Own;
+    process (N \in %[6]s) == instance Node(ref x%[3]s) mapping @1%[3]s via Own;
 } *)
 Safe == me[1] = 1
-====`, or(g.read, fmt.Sprintf(take, "m")), or(g.write, keep), or(g.keys, "[_]"), or(g.step, sendOne), or(g.declare, "x = "+boxes)),
+====`, or(g.read, fmt.Sprintf(take, "m")), or(g.write, keep), or(g.keys, "[_]"), or(g.step, sendOne), or(g.declare, "x = "+boxes), or(g.nodes, "1..2")),
 		"M.cfg":          safe + "CONSTANT Size = 2\n" + g.config,
 		project.FileName: checks + "[resource.x]\n" + or(g.settings, `kind = "reliable-link"`),
 	})
