@@ -21,6 +21,14 @@ type network struct {
 
 func (n *network) courierOf(node int) value.Value { return value.Int(int64(n.nobody + 1 + node)) }
 
+// courierFor gives the courier of a slot's node, or nobody.
+func (n *network) courierFor(s slot) value.Value {
+	if s.owner == nil {
+		return value.Int(int64(n.nobody))
+	}
+	return n.courierOf(s.owner.node)
+}
+
 // connect makes the nodes send and receive.
 func (d *design) connect() {
 	if len(d.instances) == 0 {
@@ -95,7 +103,7 @@ func (n *network) adaptSteps(p *ir.Process) {
 			s := n.scriptOn(b, p)
 			adds := b.isAddedTo(step.Body)
 			if adds {
-				step.Body = n.dispatching(step.Body, b, p)
+				step.Body = n.waitingEarly(b, p, nil, n.dispatching(step.Body, b, p), nil)
 				step.Room = append(step.Room, s.expr(allHaveRoom))
 			}
 			// Other nodes' messages are in sight of a reader only where all have one box.
@@ -136,12 +144,11 @@ func (n *network) dropStaleCopies(s *script, b *mailbox) {
 }
 
 // isAddedTo reports whether body may add messages to b.
-func (b *mailbox) isAddedTo(body []ir.Stmt) (found bool) {
-	ir.WalkStmts(body, func(s ir.Stmt) {
+func (b *mailbox) isAddedTo(body []ir.Stmt) bool {
+	return hasStmt(body, func(s ir.Stmt) bool {
 		assign, ok := s.(*ir.Assign)
-		found = found || ok && assign.Var == b.v && b.adding[assign.Value]
+		return ok && assign.Var == b.v && b.adding[assign.Value]
 	})
-	return found
 }
 
 // dispatching makes body dispatch once, when it has finished with b. The model's step does so at its end, so what
@@ -192,12 +199,8 @@ func (b *mailbox) isAssignedBy(s ir.Stmt) bool {
 func (n *network) withSlots(s *script, b *mailbox) *script {
 	var keys, couriers []value.Value
 	for _, slot := range b.slots {
-		courier := value.Int(int64(n.nobody))
-		if slot.owner != nil {
-			courier = n.courierOf(slot.owner.node)
-		}
 		keys = append(keys, slot.key)
-		couriers = append(couriers, courier)
+		couriers = append(couriers, n.courierFor(slot))
 	}
 	return s.with("keys", literal(tuple(keys))).with("owners", literal(tuple(couriers)))
 }

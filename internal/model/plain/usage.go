@@ -36,6 +36,7 @@ type usage struct {
 	touches     map[*ir.Step]bool
 	watching    map[*ir.Expr]bool // it reads watched messages
 	observing   map[*ir.Expr]bool // it reads v for an assertion, a print or a ghost
+	drawing     map[*ir.Expr]bool // it is a set of messages from which a step chooses
 	adding      map[*ir.Expr]bool // it is an assigned value that adds messages
 	overwriting map[*ir.Expr]bool // it is an assigned value with such a change
 }
@@ -95,6 +96,7 @@ func (d *design) analyse(u *usage) *analysis {
 	u.watching = map[*ir.Expr]bool{}
 	u.observing = map[*ir.Expr]bool{}
 	u.overwriting = map[*ir.Expr]bool{}
+	u.drawing = map[*ir.Expr]bool{}
 	u.adding = map[*ir.Expr]bool{}
 	a := &analysis{usage: u, design: d, known: map[*ir.Bound]*ir.Expr{}, loose: u.fixed}
 	for _, a.process = range d.placed() {
@@ -159,6 +161,7 @@ func (a *analysis) statement(s ir.Stmt, names *env) *env {
 	case *ir.Choose:
 		set := a.read(closure{s.Set, names})
 		a.watch(s.Set, set.falling())
+		a.drawing[s.Set] = set.isMessages
 		return &env{name: s.Name, outer: names, drawn: set.isMessages, box: set.box, among: closure{s.Set, names}, last: names.lastAssigned()}
 	case *ir.If:
 		cond := closure{s.Cond, names}

@@ -46,6 +46,35 @@ func TestAStepMayHaveMoreLettersForANodeThanTheCapacity(t *testing.T) {
 	eventually(t, "all messages were taken", func() bool { return got() == "10 and 10" })
 }
 
+func TestAFullOutboxDoesNotMakeAStepTryEveryChoice(t *testing.T) {
+	t.Parallel()
+	for name, send := range map[string]string{
+		"any choice sends":      `with (x \in 1..1000000000 * 1000) { box[3 - self] := Append(@, x); }`,
+		"the choices decide":    `with (x \in 1..1000, y \in 1..1000, z \in 1..1000000) { box[IF x + y + z > 0 THEN 3 - self ELSE self] := Append(@, x); }`,
+		"the choice is an if's": `if (sent > 0) { with (x \in 1..1000000000 * 1000) { got := got + 0 * x; } }; box[3 - self] := @ \o <<sent>>;`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := upPair(t, "<<>>", `
+			    either { await sent < 20; sent := sent + 1; `+send+` }
+			    or { await sent >= 2 /\ box[self] # <<>>; box[self] := Tail(@); got := got + 1; }`)
+			eventually(t, "all messages were taken", func() bool { return got() == "20 and 20" })
+		})
+	}
+}
+
+// Node 2 reads nothing, so the outbox for it stays full.
+func TestAFullOutboxStopsNoChoiceThatSendsElsewhere(t *testing.T) {
+	t.Parallel()
+	got := upPair(t, "<<>>", `
+	    await self = 1 \/ got > 0;
+	    either { await sent < 20; box[3 - self] := Append(@, 0); }
+	    or { await sent < 10; sent := sent + 1; with (p \in {1, 2}) { await p = self; box[p] := Append(@, 0); } }
+	    or { await sent \in 10..19; sent := sent + 1; with (x \in 1..1000000) { box[self] := Append(@, x); } }
+	    or { await box[self] # <<>>; box[self] := Tail(@); got := got + 1; }`)
+	eventually(t, "node 1 took its own messages", func() bool { return got() == "20 and 0" })
+}
+
 // Each message n > 0 is answered with two of n - 1, so in the model each node gets 31.
 func TestNodesThatSendAsTheyReceiveGetPastFullBoxes(t *testing.T) {
 	t.Parallel()
@@ -58,14 +87,32 @@ func TestNodesThatSendAsTheyReceiveGetPastFullBoxes(t *testing.T) {
 		_, _ = fmt.Sscanf(got(), "%d and %d", &a, &b)
 		return a > 0 && b > 0
 	})
-	var last string
+	var wrong error
+	if last := settled(got); last != "31 and 31" {
+		wrong = fmt.Errorf("the nodes stopped after %s messages of 31", last)
+	}
+	known.Issue(t, "full-boxes-deadlock-nodes-that-must-send", wrong)
+}
+
+func TestAChoiceAmongManyValuesDoesNotKeepANodeFromReceiving(t *testing.T) {
+	t.Parallel()
+	got := upPair(t, "<<>>", `
+	    with (x \in 1..1000000) {
+	        either { await sent < 20; sent := sent + 1; box[3 - self] := Append(@, x); }
+	        or { await x > 0 /\ sent >= 2 /\ box[self] # <<>>; box[self] := Tail(@); got := got + 1; }
+	    }`)
+	var wrong error
+	if last := settled(got); last != "20 and 20" {
+		wrong = fmt.Errorf("the nodes stopped after %s messages of 20", last)
+	}
+	known.Issue(t, "full-boxes-deadlock-nodes-that-must-send", wrong)
+}
+
+// settled waits until got gives the same twice, and gives that.
+func settled(got func() string) (last string) {
 	for now := got(); now != last; now = got() {
 		last = now
 		time.Sleep(3 * time.Second)
 	}
-	var wrong error
-	if last != "31 and 31" {
-		wrong = fmt.Errorf("the nodes stopped after %s messages of 31", last)
-	}
-	known.Issue(t, "full-boxes-deadlock-nodes-that-must-send", wrong)
+	return last
 }
