@@ -14,6 +14,6 @@ The tester's script passed all the same; a run with `capacity = 4` showed it. Th
 **Tests.** `TestAFullOutboxStopsOnlyTheBranchThatSends` and `TestAStepMayHaveMoreLettersForANodeThanTheCapacity` in `ops/cluster`; `TestNodesThatAFullOutboxStoppedInAReleasePassAndGoOn` in `e2e`.
 By hand, durable clusters that had stopped so under 262fd4c, 277547b0 and 513a21a5 passed `verify`, ran to their end after `upgrade --stop`, and passed again.
 
-**Cost.** While an outbox is full, a sending branch runs up to its send before it is taken back. Speed was not measured.
+**Cost.** While an outbox is full, a sending branch runs up to its send before it is taken back. That [hung steps with a large choice](bug-a-full-outbox-tries-every-choice.md).
 
 **What is left.** [Nodes that must send before they can take a message](bug-full-boxes-deadlock-nodes-that-must-send.md).

@@ -4,6 +4,7 @@
 
 **How it shows.** Two plain nodes answer each message in the step that takes it. Once both boxes and both outboxes are full, neither can step. So it is for any cycle of nodes, and for nodes that send all before they read.
 `check` passes, since its boxes have no bound. `verify` passes, since the nodes are right to wait. Nothing is lost.
+The same happens if a `with` over very many values comes before the `either` that sends or receives, since [such a choice waits as a whole](bug-a-full-outbox-tries-every-choice.md). Put it in the branch that sends.
 
 **Ways that were weighed.** None was built.
 
@@ -16,4 +17,4 @@
 
 **Way out.** Let the design bound its messages under way, as by a window of unanswered requests, or give a larger `capacity`.
 
-**Test.** `TestNodesThatSendAsTheyReceiveGetPastFullBoxes` in `ops/cluster`, which is expected to fail.
+**Tests.** `TestNodesThatSendAsTheyReceiveGetPastFullBoxes` and `TestAChoiceAmongManyValuesDoesNotKeepANodeFromReceiving` in `ops/cluster`, which are expected to fail.
