@@ -22,6 +22,15 @@ const (
 // firstKeys is how many keys are told apart in a function on a range that has no fixed end.
 const firstKeys = 16
 
+// mostParts bounds the work on one value, since nested functions multiply their keys. A function that would need more is taken whole.
+const mostParts = 1 << 14
+
+// finely is byKeys for all of a statement's value.
+func (t *tracer) finely(e *ir.Expr) influence {
+	t.partsLeft = mostParts
+	return t.byKeys(e)
+}
+
 // byKeys gives the influence on e, in which an item has none of the operands and arms that its key rules out.
 func (t *tracer) byKeys(e *ir.Expr) (f influence) {
 	all := t.of(e)
@@ -89,8 +98,13 @@ func (t *tracer) functionByKeys(e *ir.Expr, all influence) influence {
 	for i := range tried {
 		key := value.Int(first + i)
 		unbind := t.keying.bind(e.Binders[0].Names[0], known(key))
-		f = f.and(t.byKeys(e.Args[0]).under(partOf(key)))
+		item := t.byKeys(e.Args[0])
 		unbind()
+		t.partsLeft -= 1 + len(item)
+		if t.partsLeft < 0 {
+			return all
+		}
+		f = f.and(item.under(partOf(key)))
 	}
 	return f
 }

@@ -1,10 +1,14 @@
 package mixed_test
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
 )
 
 // A page of a backup has a cursor and keys, which are the same in both versions, among balances that are not.
@@ -63,6 +67,33 @@ func TestAnItemThatAnEditGoesIntoMustDiffer(t *testing.T) {
 			requireVerdict(t, old, next, explore.Incomplete, "because of bank.tla:")
 			old, next = withRate(t, variables, last, step, "{0, 1, 2, 3}", "{0, 1, 2, 3, 1000}")
 			requireVerdict(t, old, next, explore.Invariant, "")
+		})
+	}
+}
+
+// Each level has 16 keys to try, and five levels a million.
+func TestNestedFunctionsAreTracedQuickly(t *testing.T) {
+	const item, level = "IF Rate > 0 THEN n + 7 ELSE n", ` \in 1..Len(log) |-> `
+	nested, named := item, "a = "+item
+	for _, name := range "bcdef" {
+		nested = fmt.Sprintf("[%c%s%s]", name, level, nested)
+		named += fmt.Sprintf(", %c = [k%s%c]", name, level, name-1)
+	}
+	for name, step := range map[string]string{
+		"in place":       "books := " + nested + ";",
+		"by names":       "with (" + named + ") { books := f; };",
+		"by an operator": "books := LET Each(x) == [k" + level + "x] IN Each(Each(Each(Each(Each(" + item + ")))));",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, next := withRate(t, "books = <<>>, \\* @durable", "0", step)
+			// The tracer does not stop for this, but the search after it does.
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			report, err := mixed.Check(ctx, old, next, mixed.Options{Options: explore.Options{Workers: 2}})
+			if must(t, err); report.Verdict != explore.OK {
+				t.Errorf("the check gives %s", report.Result)
+			}
 		})
 	}
 }

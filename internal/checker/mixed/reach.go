@@ -38,10 +38,11 @@ type tracer struct {
 	route        route                                 // to the expression that is being followed
 	outer        map[route]route                       // for each that has been taken
 
-	sourcing *prover // gives the forms of the sources, in the last pass
-	sources  map[writer]provenance
-	keying   *prover                 // knows only the keys that byKeys is trying, and so nothing that another round changes
-	finer    map[*ir.Bound]influence // as byKeys gives it
+	sourcing  *prover // gives the forms of the sources, in the last pass
+	sources   map[writer]provenance
+	keying    *prover                 // knows only the keys that byKeys is trying, and so nothing that another round changes
+	finer     map[*ir.Bound]influence // as byKeys gives it
+	partsLeft int                     // of mostParts
 
 	at       *ir.Step
 	arrivals map[*ir.Step]*big.Int // the edits that decide whether a process comes to a step

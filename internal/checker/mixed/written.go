@@ -110,7 +110,7 @@ func (t *tracer) noteSource(s ir.Stmt) {
 	switch s := s.(type) {
 	case *ir.Let:
 		p.bound[s.Name] = p.form(s.Value)
-		t.finer[s.Name] = t.byKeys(s.Value)
+		t.finer[s.Name] = t.finely(s.Value)
 	case *ir.Choose:
 		p.bound[s.Name] = unknown("chosen", t.fresh)
 	case *ir.For:
@@ -121,7 +121,7 @@ func (t *tracer) noteSource(s ir.Stmt) {
 		p.bound[s.Arg] = p.form(s.Value)
 	}
 	if w := t.writingOf(s); w != nil {
-		from := provenance{value: p.form(w.value), edits: t.byKeys(w.value)}
+		from := provenance{value: p.form(w.value), edits: t.finely(w.value)}
 		from.place = hashOf("", digestsOf(p.forms(w.keys))...)
 		from.decides = t.conditions(true).edits()
 		for _, key := range w.keys {
