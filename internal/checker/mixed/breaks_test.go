@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
 )
 
 // The new version frees a lock that the old one has marked as orphaned. That does harm only if the holder's connection broke.
@@ -32,5 +33,16 @@ func TestConnectionsBreakInAMixedModel(t *testing.T) {
 			t.Parallel()
 			requireVerdict(t, versionOf(t, "testdata/lock", "", test.old...), versionOf(t, "testdata/lock", test.settings, test.next...), test.want, "")
 		})
+	}
+}
+
+// The migration wipes one total, with no break. The states with breaks that are as near as that one are more than the budget.
+func TestBreaksTakeNothingFromTheSearchWithoutThem(t *testing.T) {
+	t.Parallel()
+	const wraps = "[[migration]]\nname = 'wraps'\nforward.total = 'IF old.total % 3572 = 0 THEN 0 ELSE old.total'\n"
+	old, next := versionOf(t, "testdata/keypad", ""), versionOf(t, "testdata/keypad", wraps)
+	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.1})
+	if must(t, err); report.Verdict != explore.Invariant || report.Runs[0].Steps > 0 {
+		t.Errorf("after %v, the check gives %s", report.Runs, report.Result)
 	}
 }

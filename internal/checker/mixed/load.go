@@ -22,6 +22,7 @@ type model struct {
 	mixed *ir.Design
 	alone pair[*nodeCode]
 	carriage
+	mayBreak bool // the configuration lets connections break, whether or not this model has that
 }
 
 // isOfNodes reports whether an error is in code that nodes run, and not only in the model.
@@ -69,7 +70,8 @@ func (s *survey) load(c project.Check, at scale) (*model, error) {
 		Route: s.route, Rules: history.Rules,
 		Forward: migrate.NewPassage(old.Schema, next.Schema), Backward: migrate.NewPassage(next.Schema, old.Schema),
 	}
-	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Breaks: true, Outgoing: outgoing})
+	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Breaks: s.hasBreaks, Outgoing: outgoing})
+	m.mayBreak = outgoing.MayBreak
 	if err == nil && m.witness != nil {
 		m.witness.watch(m.mixed, outgoing.Versions)
 	}

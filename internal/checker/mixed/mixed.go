@@ -73,16 +73,22 @@ type Run struct {
 	Steps      int64 `json:"walked_steps"`
 	// StandIns says which values the versions had, in place of the configuration's, to show a change of constants.
 	StandIns string `json:"stand_ins,omitempty"`
+	// Breaks says that this was the configuration's second search, in which connections break.
+	Breaks bool `json:"broken_connections,omitempty"`
 }
 
 func (r Run) String() string {
+	name := r.Config
+	if r.Breaks {
+		name += " with broken connections"
+	}
 	switch {
 	case r.Exhaustive:
-		return fmt.Sprintf("%s: all %d states", r.Config, r.States)
+		return fmt.Sprintf("%s: all %d states", name, r.States)
 	case r.States == 0:
-		return fmt.Sprintf("%s: %d steps of random walks", r.Config, r.Steps)
+		return fmt.Sprintf("%s: %d steps of random walks", name, r.Steps)
 	}
-	return fmt.Sprintf("%s: the nearest %d states, and %d steps of random walks", r.Config, r.States, r.Steps)
+	return fmt.Sprintf("%s: the nearest %d states, and %d steps of random walks", name, r.States, r.Steps)
 }
 
 // Check runs the mixed model of each configuration, up to the first violation.
@@ -116,11 +122,6 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	if err := s.checkAll(ctx); err != nil {
 		return nil, err
 	}
-	for _, o := range s.doubted {
-		if _, isTied := s.tied.Load(o.result.Violated); !isTied && s.add(o) != nil {
-			break
-		}
-	}
 	switch {
 	case s.Verdict != explore.OK:
 		return &s.Report, nil
@@ -145,17 +146,27 @@ func (s *survey) deployedBoth() (pair[*nodeCode], error) {
 }
 
 // checkAll searches the mixed model of each of the new version's checks, up to the first that fails.
+// Breaks multiply the states, and would leave a bounded search less deep. So they have searches of their own, after all others.
 func (s *survey) checkAll(ctx context.Context) error {
 	checks := slices.DeleteFunc(check.Plan(s.versions[1].Project), func(c project.Check) bool { return c.Replay != "" })
 	// The mistakes of a mixed cluster need several nodes and many steps, and walks find those soonest. The first check
 	// stays in its place: it is the one most likely to see the edits, after which the others need not look for them.
 	slices.SortStableFunc(checks[min(len(checks), 1):], func(a, b project.Check) int { return cmp.Compare(min(b.Walks, 1), min(a.Walks, 1)) })
 	s.share = cmp.Or(s.opts.Effort, 1) / float64(len(checks))
+	if err := s.checkEach(ctx, checks); err != nil || s.Verdict != explore.OK {
+		return err
+	}
+	s.hasBreaks = true
+	return s.checkEach(ctx, slices.DeleteFunc(checks, func(c project.Check) bool { return !slices.Contains(s.breakable, c.Config) }))
+}
+
+// checkEach searches some checks together, and then adds the doubted violations that count.
+func (s *survey) checkEach(ctx context.Context, checks []project.Check) error {
 	all, ctx := errgroup.WithContext(ctx)
 	// Each worker compiles the model for itself, which costs as much as a short search. So the configurations share the cores out.
 	workers := cmp.Or(s.opts.Workers, runtime.GOMAXPROCS(0))
 	atOnce := max(min(workers, maxAtOnce, len(checks)), 1)
-	s.opts.Workers = max(workers/atOnce, 1)
+	s.workers = max(workers/atOnce, 1)
 	all.SetLimit(atOnce)
 	for _, c := range checks {
 		all.Go(func() error {
@@ -165,8 +176,13 @@ func (s *survey) checkAll(ctx context.Context) error {
 			return s.check(ctx, c, asConfigured)
 		})
 	}
-	if err := all.Wait(); !errors.Is(err, errFailed) {
+	if err := all.Wait(); err != nil && !errors.Is(err, errFailed) {
 		return err
+	}
+	for _, o := range s.doubted {
+		if _, isTied := s.tied.Load(o.result.Violated); !isTied && s.add(o) != nil {
+			break
+		}
 	}
 	return nil
 }
@@ -245,18 +261,28 @@ type survey struct {
 	route    schema.Route
 	opts     Options
 	share    float64 // of the states and steps, for each configuration
+	workers  int     // for each configuration
 	changes  *changes
 	// isConverse says that it is only to see some edits, for a survey of the opposite change.
 	isConverse bool
+	hasBreaks  bool // the searches without broken connections are over
 
 	mu sync.Mutex
 	Report
 	skipped []string // why each of some configurations has no mixed model
 	// doubted are violations at other scales. They count unless the property is tied to the models' values,
 	// which one version alone has shown under some configuration.
-	doubted  []outcome
-	tied     sync.Map
-	upgraded bool // some search has taken the step Upgrade
+	doubted   []outcome
+	tied      sync.Map
+	sighted   sync.Map // the models in which a search has seen an edit, by their sightKeys
+	breakable []string // the configurations that let connections break
+	upgraded  bool     // some search has taken the step Upgrade
+}
+
+// sightKey names a model, with breaks or without.
+type sightKey struct {
+	config string
+	at     scale
 }
 
 // conclude gives the report of searches that found no violation, with the reasons why they prove too little.
@@ -280,7 +306,7 @@ const (
 // check adds one configuration's outcome to the report, unless that has a failure already.
 // If the configuration's values may hide the change, it is searched again at other scales.
 func (s *survey) check(ctx context.Context, c project.Check, at scale) error {
-	run := Run{Config: filepath.Base(c.Config)}
+	run := Run{Config: filepath.Base(c.Config), Breaks: s.hasBreaks}
 	m, err := s.load(c, at)
 	if err != nil {
 		s.mu.Lock()
@@ -288,11 +314,12 @@ func (s *survey) check(ctx context.Context, c project.Check, at scale) error {
 		s.skipped = append(s.skipped, fmt.Sprintf("%s gives no model of both versions: %v", run.Config, err))
 		return nil
 	}
-	share := s.share
-	if at != asConfigured {
-		share *= rescaledShare
+	if m.mayBreak {
+		s.mu.Lock()
+		s.breakable = append(s.breakable, c.Config)
+		s.mu.Unlock()
 	}
-	result, err := s.judge(ctx, m, c, share, &run)
+	result, err := s.judge(ctx, m, c, at, &run)
 	switch {
 	case err != nil:
 		return err
@@ -347,12 +374,21 @@ func (s *survey) add(o outcome) error {
 // judge searches a mixed model. A violation says nothing about the upgrade if one
 // version has it by itself, only because a constant has another value than its configuration gives.
 func (s *survey) judge(
-	ctx context.Context, m *model, c project.Check, share float64, run *Run,
+	ctx context.Context, m *model, c project.Check, at scale, run *Run,
 ) (*explore.Result, error) {
+	share := s.share
+	if at != asConfigured {
+		share *= rescaledShare
+	}
 	quiet := s.opts.Options
 	quiet.Progress = nil
+	quiet.Workers = s.workers
 	result, err := run.search(ctx, m.mixed, c, share, quiet)
-	if err == nil && result.Verdict == explore.OK && !run.Exhaustive && m.witness != nil && m.witness.seen != nil {
+	if m.witness != nil && m.witness.seen != nil {
+		s.sighted.Store(sightKey{c.Config, at}, true)
+	}
+	_, isSighted := s.sighted.Load(sightKey{c.Config, at})
+	if err == nil && result.Verdict == explore.OK && !run.Exhaustive && isSighted {
 		result, err = run.search(ctx, m.mixed, c, share*sightedShare, quiet)
 	}
 	if err != nil {
@@ -377,7 +413,7 @@ func (s *survey) judge(
 		if !result.Violation() {
 			continue
 		}
-		alone, err := fault.Apply(m.alone[side].Design, v.Project.Settings, fault.Options{Kills: 1, Breaks: true})
+		alone, err := fault.Apply(m.alone[side].Design, v.Project.Settings, fault.Options{Kills: 1, Breaks: s.hasBreaks})
 		if err != nil {
 			return nil, err
 		}

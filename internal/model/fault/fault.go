@@ -164,6 +164,7 @@ func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 		m.mirrorOldSteps()
 		m.keepRequestsReadable()
 		m.spareOldNodes()
+		m.mixing.MayBreak = len(m.portsToBreak()) > 0
 	}
 	m.addBudget()
 	m.addLossBudget()

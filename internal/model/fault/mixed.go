@@ -38,6 +38,8 @@ type Outgoing struct {
 	Stop bool
 	// Versions is set by Apply: it is the model's variable that says which version each process runs.
 	Versions *ir.Var
+	// MayBreak is set by Apply too. It says whether Options.Breaks adds any to the model.
+	MayBreak bool
 }
 
 // resumes reports whether the change is a full stop of durable plain processes, which go on as if nothing had happened.
