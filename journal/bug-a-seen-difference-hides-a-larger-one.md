@@ -17,6 +17,10 @@ It was left out: it does not close the bug, and its requests are ones that the c
 **Why no search can close it.** For any values and any length of run, add to `Bonus` a polynomial that is 0 at all that the searches reach. They see the same states, and the gate gives the same answer as for `Bonus(n) = n`, for which the change is right.
 Only a proof of the design's property for all values tells all such pairs apart, and instep has none.
 
+**A later item.** An independent tester (a model) showed another form with the real command. The edit goes into items 1, 4, 7 and so on of `[k \in 1..n |-> IF k % 3 = 1 THEN n + Rate ELSE 5]`, the model's `n` is at most 3, and the replicas must agree on all but the first item.
+Only items that a search writes are owed, so the gate passes. Release 513a21a5 refused it by luck, for the constant item 2, which [is no longer owed](bug-upgrade-waits-for-a-constant-to-differ.md).
+No fix was built. To owe each position that an edit can go into would refuse every change of a backup's page, whose balances go on without end. To owe any fixed number of them only moves the gap.
+
 **Until then,** give the model's clients the values, and the number of requests, at which the old and the new formulas part.
 
 **Test.** `TestADifferenceThatIsSeenDoesNotHideALargerOne` and `TestADifferenceThatIsSeenDoesNotHideALaterOne` in `checker/mixed` are expected to fail.

@@ -67,6 +67,7 @@ func TestADifferenceThatIsSeenDoesNotHideALargerOne(t *testing.T) {
 	for name, test := range map[string]struct{ variables, kept, step string }{
 		"a sum":         {"books = <<0, 0>>, \\* @durable", "b[1] + b[2]", arms("books := <<n + 1, 9>>", "books := <<10, more>>")},
 		"the last item": {list, "IF b = <<>> THEN 0 ELSE b[Len(b)]", "books := <<more, n>>; " + arms("skip", "books := SubSeq(books, 1, 1)")},
+		"a later item":  {list, "SubSeq(b, 2, Len(b))", "books := [k \\in 1..n |-> IF k % 3 = 1 THEN n + Rate ELSE 5];"},
 		"a removal":     {"books = 0 :> 0, \\* @durable", "{b[k] : k \\in DOMAIN b}", "books := 4 :> n @@ 5 :> more; " + arms("books := Remove(books, 5)", "books := Remove(books, 4)")},
 	} {
 		t.Run(name, func(t *testing.T) {
