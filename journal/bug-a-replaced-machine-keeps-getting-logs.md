@@ -12,4 +12,4 @@ Found by an independent tester (a model) of the operator's tools.
 
 **Dropped.** Ending streams by the keeper's generation. Whoever has the old secret can claim any.
 
-**Cost.** The streams of machines that stay were signed with the old secret too. Each breaks once in a `replace`, and its keeper subscribes again.
+**Cost.** The streams of machines that stay were signed with the old secret too, and broke, which could [leave a gap](bug-a-loss-during-replace-leaves-a-gap.md). They now go on.

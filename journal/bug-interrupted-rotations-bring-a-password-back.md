@@ -8,7 +8,7 @@ Likewise, a later `rotate` carried out a `replace` that had been interrupted, an
 
 **Cause.** The tool saved a change in its folder, and then told the hosts. Each try that reached none raised the folder's rotation, until that was higher than the cluster's, and so counted as later.
 
-**Fix.** `publish` tells the hosts first, and the folder takes a change only once one of them has it. A change that all confirm builds on every host's, so no folder can be ahead of it.
+**Fix.** `publish` tells the hosts first, and the folder takes a change only once one of them has it. A change that all confirm builds on every host's.
 If the tool dies in between, the next command catches up.
 
 **Tests.** `TestInterruptedRotationsBringNoPasswordBack`, `TestARotationDoesNotCarryOutAnAbandonedReplacement`.
@@ -17,4 +17,4 @@ If the tool dies in between, the next command catches up.
 
 **A wrong guess.** Two tries of `rotate certificate --cert` that miss each other do leave two certificates, but both exit with 3, and the run that this asks for settles it: `TestTwoTriesWithDifferentCertificatesEndInOne`.
 
-**Not covered.** A folder in which an earlier release has saved such tries still has them. The changelog says to take a machine's `cluster.toml`.
+**Not covered.** A folder is still ahead if an earlier release saved such tries, or if the one host that took them is lost. [That is refused](bug-a-lost-hosts-rotations-bring-a-password-back.md).

@@ -87,7 +87,7 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 	f.relieve(ctx, leaving)
 	// A machine that an earlier run has moved may have started since.
 	present := slices.DeleteFunc(f.allHosts(), func(h int) bool { return slices.Contains(leaving, h) })
-	failed, err := f.publish(ctx, present, func(c *deploy.Cluster) error { return r.move(c, addresses) })
+	failed, err := f.publish(ctx, present, len(staying) > 0, func(c *deploy.Cluster) error { return r.move(c, addresses) })
 	if err != nil {
 		return nil, err
 	}

@@ -289,10 +289,11 @@ func TestAReplacedMachinesStreamOfALogEnds(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3, "peers")
 	subscribe := func(from *Folder) (ended <-chan struct{}) {
-		conn, _, err := from.admin.Stream(t.Context(), 0, logs.StreamPath, must(json.Marshal(logs.Request{Slots: []int{0}})))
-		succeed(t, err)
+		conn, answer, err := from.admin.Stream(t.Context(), 0, logs.StreamPath, must(json.Marshal(logs.Request{Slots: []int{0}})))
+		var grant logs.Grant
+		succeed(t, err, json.Unmarshal(answer, &grant))
 		go func() {
-			for json.NewEncoder(conn).Encode(logs.Advice{}) == nil {
+			for json.NewEncoder(conn).Encode(logs.Advice{Proof: grant.Proof(from.Cluster)}) == nil {
 				time.Sleep(100 * time.Millisecond)
 			}
 		}()
@@ -311,7 +312,7 @@ func TestAReplacedMachinesStreamOfALogEnds(t *testing.T) {
 			return true
 		}
 	}
-	old := subscribe(f.file(2))
+	old, staying := subscribe(f.file(2)), subscribe(f.file(1))
 	if succeed(t, f.RotatePassword(t.Context(), ""), f.FinishRotation(t.Context())); !lasts(old, 1500*time.Millisecond) {
 		t.Fatal("a stream ended for a new password")
 	}
@@ -319,6 +320,9 @@ func TestAReplacedMachinesStreamOfALogEnds(t *testing.T) {
 	must(f.Replace(t.Context(), map[string]string{"m2": loopback()}))
 	if lasts(old, 5*time.Second) {
 		t.Error("the old machine still gets the log")
+	}
+	if !lasts(staying, time.Second) {
+		t.Error("the stream of a machine that stays was broken")
 	}
 	if !lasts(subscribe(f.file(1)), 1500*time.Millisecond) {
 		t.Error("a machine that stays lost its new stream")
@@ -335,4 +339,31 @@ func TestANewMachineGetsTheFileOfAuthorities(t *testing.T) {
 	if text, err := os.ReadFile(name); string(text) != f.TLS.Authority {
 		t.Errorf("%q, %v", text, err)
 	}
+}
+
+func TestAnAddressIsCorrectedAfterAllMachinesAreReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.stop(0, 1, 2)
+	moves := map[string]string{"m0": loopback(), "m1": loopback(), "m2": loopback()}
+	must(f.Replace(t.Context(), moves))
+	moves["m2"] = loopback()
+	if _, err := f.Replace(t.Context(), moves); err != nil || !strings.HasPrefix(f.Hosts[2].Peer, moves["m2"]+":") {
+		t.Errorf("%v, and the machine is at %s", err, f.Hosts[2].Peer)
+	}
+}
+
+func TestAFileFromTheMiddleOfAReplacementIsPutRight(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	old := f.Secret
+	f.stop(2)
+	must(f.Replace(t.Context(), map[string]string{"m2": loopback()}))
+	middle := f.file(0)
+	middle.OtherSecrets = []string{old}
+	succeed(t, middle.Save())
+	if f.file(2).Status(t.Context()).reports[0] != nil {
+		t.Error("the old machine's secret works")
+	}
+	eventually(t, "the file was put right", func() bool { return len(f.file(0).OtherSecrets) == 0 })
 }

@@ -95,7 +95,8 @@ func (f *Folder) refuseReplacedFolder(next *deploy.Cluster) error {
 
 // publish changes the roster on some hosts, and gives those that do not confirm. The folder takes the change only once
 // a host has it. Otherwise its numbers could outrun the cluster's, and it would later overrule changes that it has never seen.
-func (f *Folder) publish(ctx context.Context, hosts []int, change func(*deploy.Cluster) error) (failed map[int]error, _ error) {
+// If no machine stays, the folder is all that is left, and takes it anyway.
+func (f *Folder) publish(ctx context.Context, hosts []int, someStay bool, change func(*deploy.Cluster) error) (failed map[int]error, _ error) {
 	next := *f.Cluster
 	if err := change(&next); err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func (f *Folder) publish(ctx context.Context, hosts []int, change func(*deploy.C
 		return nil, err
 	}
 	failed = f.tell(ctx, hosts, &next)
-	if len(failed) == len(hosts) && len(hosts) > 0 {
+	if someStay && len(failed) == len(hosts) {
 		return nil, fmt.Errorf("%w: none is known to have taken the change: %w", ErrUnconfirmed, firstError(failed))
 	}
 	if _, err := f.Adopt(next.Roster()); err != nil {

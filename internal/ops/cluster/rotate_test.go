@@ -271,3 +271,42 @@ func TestTheLongestPasswordOpensTheMetrics(t *testing.T) {
 		t.Error(code)
 	}
 }
+
+func TestAHostThatCrashesOnARivalFileStartsWithBothChanges(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	rival := must(f.file(0).Cluster.Replace("m2", loopback()))
+	f.stop(1, 2)
+	if err := f.file(0).RotatePassword(t.Context(), "second"); !errors.Is(err, ErrUnconfirmed) {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Second) // the supervisor reads the file
+	pid := f.file(0).Pid(0)
+	succeed(t, rival.Save(), syscall.Kill(pid, syscall.SIGKILL))
+	eventually(t, "a new host answered", func() bool {
+		report := f.Status(t.Context()).reports[0]
+		return report != nil && report.Pid != pid
+	})
+	if file := f.file(0); file.Password != "second" || file.Replacements() != 1 {
+		t.Errorf("the password is %q, and %d hosts are replaced", file.Password, file.Replacements())
+	}
+}
+
+func TestRotationsThatNoHostHasBringNoPasswordBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	succeed(t, f.edit(func(c *deploy.Cluster) error { // as three tries leave it that only a lost machine took
+		c.Revision, c.Rotation = 4, 3
+		return nil
+	}))
+	succeed(t, f.file(0).RotatePassword(t.Context(), "second"), f.file(0).FinishRotation(t.Context()))
+	f.stop(2)
+	_, replacing := f.Replace(t.Context(), map[string]string{"m2": loopback()})
+	for _, err := range []error{replacing, f.FinishRotation(t.Context())} {
+		if err == nil || !strings.Contains(err.Error(), "no host that answers") || f.file(0).Accepts("first") {
+			t.Fatalf("%v, and the password is %q", err, f.file(0).Password)
+		}
+	}
+	succeed(t, deploy.WriteFile(filepath.Join(f.Dir, deploy.FileName), must(f.file(0).Text()), 0o600))
+	must(f.Replace(t.Context(), map[string]string{"m2": loopback()}))
+}

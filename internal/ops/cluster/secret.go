@@ -2,11 +2,14 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
+	logs "instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 )
 
 // renewSecret ends every secret that a replaced machine has had. It can be interrupted and run again.
@@ -27,6 +30,12 @@ func (f *Folder) renewSecret(ctx context.Context, hosts []int, excused []string)
 	}
 	secret := f.SoundSecret()
 	for _, stage := range []deploy.SecretStage{deploy.AcceptSecret, deploy.UseSecret, deploy.OnlySecret} {
+		if stage == deploy.OnlySecret {
+			// The streams of keepers that have not shown the new secret by then will break.
+			if err := machine.Sleep(ctx, logs.RenewalTime); err != nil {
+				return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+			}
+		}
 		if err := f.edit(func(c *deploy.Cluster) error { return c.TakeSecret(secret, stage) }); err != nil {
 			return err
 		}

@@ -266,7 +266,7 @@ func (k *Keeper) session(ctx context.Context, c *Copier) error {
 		return errors.Join(err, c.End(false))
 	}
 	wakeAt(conn, wakeBytes)
-	byHost, err := k.receive(ctx, c, conn, grant.generation)
+	byHost, err := k.receive(ctx, c, conn, grant)
 	return errors.Join(err, c.End(byHost))
 }
 
@@ -282,14 +282,14 @@ func (k *Keeper) isThin() bool {
 
 // receive stores a stream from one generation of a host until it ends, and reports whether it was the host's end that did.
 // A machine that has been replaced is cut off like one that has fallen silent.
-func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn, generation int) (byHost bool, _ error) {
+func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn, grant Grant) (byHost bool, _ error) {
 	var told Advice
 	var toldAt time.Time
 	heard := time.Now()
 	fed := heard
 	for pause := busyPause; ; {
 		isLast := ctx.Err() != nil
-		if advice := (Advice{c.Released(), k.isThin(), c.wantsSave.Swap(false)}); advice != told || time.Since(toldAt) >= adviseEvery {
+		if advice := (Advice{c.Released(), k.isThin(), c.wantsSave.Swap(false), grant.Proof(k.cluster)}); advice != told || time.Since(toldAt) >= adviseEvery {
 			told = advice
 			toldAt = time.Now()
 			_ = conn.SetWriteDeadline(toldAt.Add(adviseEvery))
@@ -308,7 +308,7 @@ func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn, generati
 		if !c.Starved() {
 			fed = now
 		}
-		isReplaced := k.client.Load().Generation(c.Host) != generation
+		isReplaced := k.client.Load().Generation(c.Host) != grant.generation
 		hasBroken := !errors.Is(readErr, os.ErrDeadlineExceeded) || now.Sub(heard) > hostSilence || isReplaced
 		switch {
 		case err != nil || now.Sub(fed) > starveTime || isLast && !hasBroken:

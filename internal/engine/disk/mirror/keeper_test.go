@@ -22,7 +22,7 @@ func (h *host) serve() (address string, streams *atomic.Int32) {
 	mux.Handle(mirror.FilesPath, mirror.FilesHandler(mirror.Files(h.cluster)))
 	mux.HandleFunc(mirror.StreamPath, func(w http.ResponseWriter, r *http.Request) {
 		streams.Add(1)
-		h.source.ServeHTTP(w, r)
+		h.source.Serve(w, r, mirror.NewRenewal())
 	})
 	server := httptest.NewUnstartedServer(mux)
 	server.Listener = mirror.Listener{Listener: server.Listener}

@@ -59,6 +59,8 @@ type Grant struct {
 	State    int64    `json:"state"`
 	Pin      int64    `json:"pin"` // the least that the host knows for the slots
 	Branches branches `json:"branches"`
+	// Challenge is for Advice.Proof.
+	Challenge string `json:"challenge,omitempty"`
 
 	generation int // of the machine that the keeper has asked
 }
@@ -76,6 +78,8 @@ type Advice struct {
 	Thin bool `json:"thin,omitempty"`
 	// Save asks for a new checkpoint of each of the stream's nodes.
 	Save bool `json:"save,omitempty"`
+	// Proof shows the secret that the keeper has now. See Renewal.
+	Proof string `json:"proof,omitempty"`
 }
 
 // notice is what a host tells a keeper beside its log.

@@ -27,8 +27,8 @@ func (c *connection) Write(p []byte) (int, error) { return c.Writer.Write(p) }
 
 func (c *connection) Push() int { return c.push() }
 
-// ServeHTTP answers a Request, and then streams the log on that connection until the request's context ends. The caller checks the token.
-func (s *Source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// Serve answers a Request, and then streams the log on that connection until the request's context ends. The caller checks the token.
+func (s *Source) Serve(w http.ResponseWriter, r *http.Request, renewal *Renewal) {
 	var request Request
 	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -54,9 +54,10 @@ func (s *Source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	out.Writer = conn
 	out.outlet = beneathTLS(conn).(*outlet)
 	defer func() { _ = out.Close() }()
+	grant.Challenge = renewal.challenge
 	text, _ := json.Marshal(grant) // its types cannot fail
 	if _, err := fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(text), text); err == nil {
-		stream.serve(r.Context(), conn, out.outlet)
+		stream.serve(r.Context(), conn, out.outlet, renewal)
 	}
 }
 
@@ -68,13 +69,14 @@ func beneathTLS(conn net.Conn) net.Conn {
 }
 
 // serve keeps the stream caught up until the connection fails or ctx ends. The keeper then sees that, and subscribes again.
-func (t *Stream) serve(ctx context.Context, conn net.Conn, out *outlet) {
+func (t *Stream) serve(ctx context.Context, conn net.Conn, out *outlet, renewal *Renewal) {
 	advice := json.NewDecoder(conn)
 	listen := func() bool {
 		var a Advice
 		if conn.SetReadDeadline(time.Now().Add(keeperSilence)) != nil || advice.Decode(&a) != nil {
 			return false
 		}
+		renewal.proof.Store(&a.Proof)
 		_ = t.Advise(a) // a pin that cannot be written only keeps more log
 		return true
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,11 +31,12 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 		return nil, err
 	}
 	if known := c.Current(); next.edition().lags(known.edition()) {
-		// Someone has put an earlier copy in the file's place.
+		// Someone has put an earlier copy in the file's place, or one that has only some of the changes.
 		if ageOf(next.Secret) < ageOf(known.Secret) {
 			next.Secret, next.OtherSecrets = known.Secret, known.OtherSecrets
 		}
-		if next, err = next.With(known.Roster()); err != nil {
+		next.OtherSecrets = slices.DeleteFunc(slices.Clone(next.OtherSecrets), func(s string) bool { return ageOf(s) < known.oldestSecret() })
+		if err := next.merge([]*Cluster{known}, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -52,16 +54,19 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 	} else if bytes.Equal(before, after) {
 		return next, SyncDir(c.Dir) // whoever saved this may have been killed before it was durable
 	}
+	defer c.Current() // so that this process knows the new edition before anyone can put an earlier one in its place
 	return next, next.Save()
 }
 
 // edition has the numbers of a cluster file that only rise.
-type edition struct{ revision, rotation, secret int }
+type edition struct{ revision, rotation, secret, oldestSecret int }
 
-func (c *Cluster) edition() edition { return edition{c.Revision, c.Rotation, ageOf(c.Secret)} }
+func (c *Cluster) edition() edition {
+	return edition{c.Revision, c.Rotation, ageOf(c.Secret), c.oldestSecret()}
+}
 
 func (e edition) lags(other edition) bool {
-	return e.revision < other.revision || e.rotation < other.rotation || e.secret < other.secret
+	return e.revision < other.revision || e.rotation < other.rotation || e.secret < other.secret || e.oldestSecret < other.oldestSecret
 }
 
 // Adopt saves a roster in the cluster file if it is newer, and gives the cluster as it then is.

@@ -36,6 +36,7 @@ func (c *Cluster) sameContent(other *Cluster) bool {
 // Reconcile makes c a cluster that builds on the rosters that some hosts hold, and that each of those will take.
 // Where they contradict each other, neither side was ever confirmed by all. One side's credentials are then chosen,
 // and a machine with two addresses is an error, unless it is among those that are about to get another.
+// It is an error too if only c's own number speaks for its passwords and authorities.
 func (c *Cluster) Reconcile(held []Roster, moving []string) error {
 	var versions []*Cluster
 	for _, r := range held {
@@ -45,6 +46,21 @@ func (c *Cluster) Reconcile(held []Roster, moving []string) error {
 		}
 		versions = append(versions, theirs)
 	}
+	if len(versions) > 0 && !slices.ContainsFunc(versions, func(v *Cluster) bool { return v.Rotation >= c.Rotation || v.access() == c.access() }) {
+		// The hosts may have changed theirs since, or may all have gone back to an earlier file.
+		return fmt.Errorf("nothing was changed: this folder has passwords or authorities of a rotation that no host that answers has\n"+
+			"    hint: take %s from a machine that runs; or, if the machines were given an earlier one, give them this folder's", FileName)
+	}
+	return c.merge(versions, moving)
+}
+
+// access is the credentials on which clients depend.
+func (c *Cluster) access() [5]string {
+	return [...]string{c.Password, c.LastPassword, c.TLS.Authority, c.TLS.NextAuthority, c.TLS.LastAuthority}
+}
+
+// merge gives c the latest hosts and credentials of some versions, under a revision that each of those will take.
+func (c *Cluster) merge(versions []*Cluster, moving []string) error {
 	own := *c
 	if err := c.reconcileHosts(versions, moving); err != nil {
 		return err

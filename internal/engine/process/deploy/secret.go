@@ -62,6 +62,11 @@ func ageOf(secret string) int {
 	return age
 }
 
+// oldestSecret is the lowest age of a secret in c.
+func (c *Cluster) oldestSecret() int {
+	return ageOf(slices.MinFunc(append([]string{c.Secret}, c.OtherSecrets...), compareSecrets))
+}
+
 // compareSecrets ranks secrets, so that all machines settle two rival changes alike.
 func compareSecrets(a, b string) int {
 	return cmp.Or(cmp.Compare(ageOf(a), ageOf(b)), cmp.Compare(a, b))
