@@ -13,3 +13,6 @@ The tool waits half a second between the stage at which machines show the new se
 
 **Cost.** Half a second in `replace`, and in `rotate finish` once a machine has been replaced. A `stat` and an HMAC each time that a keeper reads a stream, at most 50 times a second; that was not measured.
 The stream of a keeper that stalls for that half second, or is of an earlier release, still breaks once.
+
+**Measured.** With 16 groups, the tester's script ended in a gap in 5 runs of 5 before the fix. After it, none of 7 had that gap.
+Two of those 7, and two of the 5, on an overloaded machine, had another: "the invariants were not evaluated", for about a second. Its cause was not found.
