@@ -374,15 +374,45 @@ func (c change) standIn(model pair[value.Value], factor int64) (side int, v valu
 
 // replace gives a constant a value, unless the design's assumptions forbid it.
 func (n *nodeCode) replace(name string, v value.Value) bool {
-	d := n.constant(name)
-	configured := d.Body
-	d.Body = eval.Literal(v)
+	configured := n.copiesOf(n.constant(name))
+	for d := range configured {
+		d.Body = eval.Literal(v)
+	}
 	if eval.New(n.Design).Machine().Assumes() != nil {
-		d.Body = configured
+		for d, body := range configured {
+			d.Body = body
+		}
 		return false
 	}
 	n.machine = eval.New(n.Design).Machine() // the last one remembers the configured value
 	return true
+}
+
+// copiesOf gives a constant's body, and that of each copy with its value which an INSTANCE has made, as for a property.
+func (n *nodeCode) copiesOf(constant *ir.Def) map[*ir.Def]*ir.Expr {
+	bodies := map[*ir.Def]*ir.Expr{constant: constant.Body}
+	own, known := n.evaluate(constant.Body)
+	reachDefs(n.Design, func(d *ir.Def) {
+		if known && d.Pos == constant.Pos && len(d.Params) == 0 && len(ir.Mentions(d.Body)) == 0 {
+			if v, known := n.evaluate(d.Body); known && alike(v, own) {
+				bodies[d] = d.Body
+			}
+		}
+	})
+	return bodies
+}
+
+// reachDefs visits a design's definitions, and all that they call.
+func reachDefs(design *ir.Design, visit func(*ir.Def)) {
+	var calls []*ir.Expr
+	for _, d := range design.Defs {
+		calls = append(calls, &ir.Expr{Op: ir.OpCall, Def: d})
+	}
+	ir.Reach(func(e *ir.Expr) {
+		if e.Def != nil {
+			visit(e.Def)
+		}
+	}, calls...)
 }
 
 // record notes what a search that found no violation has shown.

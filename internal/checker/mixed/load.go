@@ -80,15 +80,11 @@ func (s *survey) load(c project.Check, at scale) (*model, error) {
 
 // markMixed makes inMixedModel TRUE. Each INSTANCE of a module has its own copy of it.
 func markMixed(design *ir.Design) {
-	var calls []*ir.Expr
-	for _, d := range design.Defs {
-		calls = append(calls, &ir.Expr{Op: ir.OpCall, Def: d})
-	}
-	ir.Reach(func(e *ir.Expr) {
-		if d := e.Def; d != nil && d.Name == inMixedModel && len(d.Params) == 0 {
+	reachDefs(design, func(d *ir.Def) {
+		if d.Name == inMixedModel && len(d.Params) == 0 {
 			d.Body = &ir.Expr{Op: ir.OpBool, Pos: d.Pos, Int: 1}
 		}
-	}, calls...)
+	})
 }
 
 // rulesOf lists the rules that the data goes through, if they are this version's.
