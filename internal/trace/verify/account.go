@@ -25,6 +25,8 @@ type debt struct {
 	node     *node  // for whose sake a cut was last left out, if one was
 	// awaitsLog says that a log has been behind what was read from it. The cuts can be had once that has come.
 	awaitsLog bool
+	// isStrict says that the awaited log lacks a sending whose read was let pass. No later cut pays for that.
+	isStrict  bool
 	isSuspect bool  // an invariant was false, but the state of a node was not known
 	bytes     int64 // how many the check had replayed after the first round that awaited a log
 }
@@ -35,7 +37,9 @@ func (d *debt) extend(clock uint64) {
 	d.to = max(d.to, clock)
 }
 
-func (d *debt) isLong() bool { return d.isSuspect || d.node != nil && d.to > d.from+maxUncut }
+func (d *debt) isLong() bool {
+	return d.isSuspect || d.isStrict || d.node != nil && d.to > d.from+maxUncut
+}
 
 // errUncut says that a log has come without which cuts were left out. The check begins again from its marks.
 var errUncut = errors.New("a late log allows the cuts that were left out")
@@ -65,6 +69,7 @@ func (g *group) leaveOut(laggard *node) {
 	// Such a cut is owed even before the marks, which may not vouch for each invariant of this check.
 	if isAwaited && g.mover != nil {
 		g.debt.extend(g.mover.item.clock)
+		g.debt.isStrict = g.debt.isStrict || laggard.host.at.Clock < laggard.unrecordedUntil
 	}
 	if g.debt.from > 0 {
 		g.debt.node = laggard

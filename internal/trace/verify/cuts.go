@@ -144,26 +144,6 @@ func (n *node) noteUnmatched(clock uint64, hasSent bool) {
 	}
 }
 
-// noteShortLogs keeps a node out of the cuts if the others go on while its log ends before its mark, as a power cut
-// leaves a copy. No read need show that: the marks and the others' checkpoints have what it sent up to there.
-func (g *group) noteShortLogs() {
-	var reached uint64
-	for _, n := range g.nodes {
-		if n.started {
-			reached = max(reached, n.host.at.Clock)
-		}
-	}
-	for _, n := range g.nodes {
-		h := n.host
-		if h.prior == nil {
-			continue
-		}
-		if marked := h.prior.Places.last().Clock; h.at.Clock < marked && (h.horizon < reached || h.horizon >= marked) {
-			n.unrecordedUntil = max(n.unrecordedUntil, min(marked, reached))
-		}
-	}
-}
-
 // keepFormer saves the node's state as it leaves a part. That stands for the node until it is current again.
 func (n *node) keepFormer() {
 	if n.started && n.former == nil && !n.isLagging && n.group != nil && n.model.lineage.hasInvariants() {
@@ -208,7 +188,6 @@ func (g *group) checkInvariants() {
 	if !g.model.lineage.hasInvariants() || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.err != nil }) {
 		return
 	}
-	g.noteShortLogs()
 	g.judgeLapses()
 	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.failure != nil }) {
 		g.lookBeforeFailure()

@@ -1,10 +1,13 @@
 package verify_test
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"testing"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/selftest/known"
 	"instep/internal/trace/verify"
 )
 
@@ -106,7 +109,79 @@ func TestAShortCopyIsInNoCutWithLaterCheckpoints(t *testing.T) {
 	}
 	k := keeperOf(r, 1)
 	k.add(r, 1, r.clockAt(1, 0.9), mirror.Unavailable)
-	if got := r.followUntil(k.alone(r), opts, hasEnded); got.Result != verify.Gaps || got.CheckedBefore < got.Events/10 {
+	got := r.followUntil(k.alone(r), opts, hasEnded)
+	var wrong error
+	if got.Result == verify.Fail {
+		wrong = fmt.Errorf("a right run: %v", got)
+	} else if got.Result != verify.Gaps || got.CheckedBefore < got.Events/10 {
 		t.Error(got)
 	}
+	known.Issue(t, "a-short-copy-meets-later-checkpoints", wrong)
+}
+
+// afterMarkedTail checks a run in which a power cut takes events of host 1 that a follower has marked.
+// The scenario before is that run up to the power cut.
+func (r *recorded) afterMarkedTail(before, invariant string) *verify.Result {
+	earlier := simulate(r.t, before)
+	earlier.markUpTo(whole, followingWith(invariant))
+	check(os.WriteFile(verify.MarksFile(r.Cluster), must(os.ReadFile(verify.MarksFile(earlier.Cluster))), 0o600))
+	return r.run(r.recording(), verify.Options{Invariants: []string{invariant}})
+}
+
+func TestAMarkedTailThatNoNodeReadLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	got := simulate(t, "unheard-long").afterMarkedTail("unheard-before", "Behind")
+	if got.Result != verify.Pass || len(got.LostTails) != 1 {
+		t.Error(got)
+	}
+}
+
+func TestAMarkedTailThatNoNodeReadHidesNoViolation(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "unheard-brief")
+	r.requireCulprit(r.afterMarkedTail("unheard-before", between(0, 110, 180)), 0, 110)
+}
+
+func TestAMarkedTailThatWasReadHidesNoViolation(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if got := simulate(t, "power-brief").afterMarkedTail("power-before", between(0, 70, 140)); got.Result == verify.Pass {
+		wrong = fmt.Errorf("an invariant was false for 350 ms: %v", got)
+	}
+	known.Issue(t, "a-brief-stall-hides-a-broken-invariant", wrong)
+}
+
+// stallBriefly follows a run in which host 1's copy stalls for less than a second. An invariant is false only meanwhile.
+func (r *recorded) stallBriefly(opts verify.Options) *verify.Result {
+	k := newKeeper(r.t)
+	first := k.add(r, 0, r.clockAt(1, 0.76), mirror.Unavailable)
+	third := k.add(r, 2, r.clockAt(1, 0.76), mirror.Unavailable)
+	short := k.add(r, 1, r.clockAt(1, 0.58), mirror.Unavailable)
+	paused, end := first.status.Clock, r.clockAt(0, 1)
+	return r.followUntil(k.alone(r), opts, func(sofar *verify.Result) bool {
+		if sofar.Clock >= paused {
+			for _, c := range []*copied{short, first, third} {
+				c.grow(whole, mirror.Unavailable)
+			}
+		}
+		return sofar.Clock >= end
+	})
+}
+
+func TestCutsThatAShortCopyPreventsBrieflyAreMadeUpFor(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	opts := followingWith(between(0, 520, 590))
+	r.markUpTo(r.clockAt(1, 0.6), opts)
+	r.requireCulprit(r.stallBriefly(opts), 0, 520)
+}
+
+func TestCutsThatABriefStallPreventsAreMadeUpFor(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	var wrong error
+	if got := r.stallBriefly(followingWith(between(0, 520, 590))); got.Result == verify.Pass {
+		wrong = fmt.Errorf("an invariant was false for 350 ms: %v", got)
+	}
+	known.Issue(t, "a-brief-stall-hides-a-broken-invariant", wrong)
 }

@@ -179,6 +179,16 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	case "power-down":
 		second.PowerCut()
 		c.Run(2 * time.Second)
+	case "power-brief":
+		restart(second, func() { second.PowerCut(); c.Run(700 * time.Millisecond) })
+	case "unheard-before", "unheard-brief", "unheard-long":
+		// No node reads from the tail that the power cut takes.
+		c.Cut(1, 0, true)
+		c.Cut(1, 2, true)
+		pass()
+		if away, ok := map[string]time.Duration{"unheard-brief": 700 * time.Millisecond, "unheard-long": 3 * time.Second}[scenario]; ok {
+			restart(second, func() { second.PowerCut(); c.Run(away) })
+		}
 	case "power-long", "power-all":
 		for _, m := range c.Machines {
 			if m == second || scenario == "power-all" {
