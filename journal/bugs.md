@@ -6,15 +6,24 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](bug-failover-doubles-increments.md)
 - [A rolling restart doubled increments of redis-py's asyncio client](bug-restart-doubles-async-redis-py-writes.md)
+- [redis-py's asyncio client doubles writes if the gateway does not recognise it](bug-an-unrecognised-asyncio-client-doubles-writes.md)
 - [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
+- [An earlier cluster file brings an ended password back](bug-an-earlier-cluster-file-revives-a-password.md)
 - [The original of a moved folder still starts](bug-a-moved-folders-original-still-starts.md)
-- [`trust` lost writes that named nodes held](bug-trust-loses-a-named-nodes-writes.md)
+- [A trial of a copy locks out its original](bug-a-trial-of-a-copy-locks-out-the-original.md)
+- [A folder and its retired original are both refused if they change places](bug-swapped-folders-are-both-refused.md)
+- [A copy of a folder with one lost disk locks both folders](bug-a-copy-with-one-lost-disk-locks-both-folders.md)
+- [`replace` said "fenced" of a dead replacement's own address](bug-a-dead-replacements-address-is-said-to-be-fenced.md)
+- [On an earlier release's store, `trust` can still lose a named node's writes](bug-trust-loses-writes-on-an-earlier-store.md)
+- [Two runs of `trust` that know nothing of each other can begin the same era](bug-two-unconnected-trusts-can-draw-one-era.md)
 - [Threads that share a redis-py client reorder its pipelines](bug-threads-reorder-a-redis-py-pipeline.md)
+- [A pipeline that pauses while the lead moves is redirected two ways](bug-a-pause-splits-a-pipeline.md)
 - [`split` passes an unsafe case that another hides within the bounds](bug-split-passes-a-case-that-another-hides.md)
+- [The gate passes a link's macro that goes wrong only beyond its trials](bug-a-macro-goes-wrong-beyond-its-trials.md)
 - [`verify` passes a run whose invariant was false between two cuts](bug-an-invariant-between-two-cuts-passes.md)
+- [A brief stall hides a broken invariant](bug-a-brief-stall-hides-a-broken-invariant.md)
+- [A short copy meets later checkpoints, and a right run fails](bug-a-short-copy-meets-later-checkpoints.md)
 - [`upgrade` passes an edit whose small effects break nothing](bug-a-seen-difference-hides-a-larger-one.md)
-- [The gate passes an own macro that lacks a delivery of the real link](bug-an-own-macro-lacks-a-real-delivery.md)
-- [A founded start counts though no check takes a step from it](bug-a-founded-start-that-takes-no-step.md)
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
 - [A loop that ends without a counter is taken to send for ever](bug-a-bounded-loop-is-taken-to-send-for-ever.md)
@@ -22,6 +31,15 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A host's fault soon after its checker's gave a gap](bug-a-fault-after-its-checkers-gives-a-gap.md)
 - [Copies beyond their budget can leave a gap](bug-copies-beyond-their-budget-leave-a-gap.md)
 - [A partition of over a minute left a gap for good](bug-a-long-partition-leaves-a-gap.md)
+- [In the model, a send opened a broken connection again](bug-a-send-reopens-a-broken-connection.md)
+- [`upgrade` refused an edit of one counter if a step listed them all](bug-a-list-of-counters-is-refused.md)
+- [Full boxes deadlock nodes that must send before they can take a message](bug-full-boxes-deadlock-nodes-that-must-send.md)
+- [One wrong declaration stopped a group for good](bug-a-changed-command-stops-a-group-for-good.md)
+- [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
+- [A letter of over 64 MiB blocked a durable mailbox for good](bug-large-letter-blocks-a-durable-mailbox.md)
+- [A repeated `trust` shuts out a node that heard of the first run](bug-a-repeated-trust-shuts-out-a-node.md)
+- [A node whose snapshot was given up kept its group from electing](bug-a-hollow-node-blocks-an-election.md)
+- [With many groups on a host, the store filled its own disk, and could not start again](bug-the-store-fills-its-own-disk-for-good.md)
 - [A power cut before a host's first boot cost it its founding](bug-a-power-cut-spoils-the-founding.md)
 - [A backup does not finish while leaders keep changing](bug-a-backup-does-not-outlive-a-leader.md)
 - [A migration's rule on a large variable passes the memory budget](bug-a-rule-reads-a-large-variable-whole.md)
@@ -39,7 +57,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A migration gave no field to a record in a boxed value](bug-a-boxed-record-gains-no-field.md)
 - [Two right broadcasts were refused](bug-a-broadcast-over-another-domain-is-refused.md)
 - [A bag's operator with a cap was compiled as a plain addition](bug-a-capped-bag-is-compiled-without-its-cap.md)
-- [One wrong declaration stopped a group for good](bug-a-changed-command-stops-a-group-for-good.md)
+- [A change of design converted a retired folder](bug-a-change-of-design-ignores-retirement.md)
 - [`build` accepted uses of a channel that the runtime dropped](bug-a-channel-drops-writes-that-it-cannot-carry.md)
 - [The gate passed a design whose check replaced a literal](bug-a-check-with-another-literal-passes-the-gate.md)
 - [A port stayed taken after its listener was closed](bug-a-child-keeps-a-closed-port.md)
@@ -54,7 +72,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A modelled crash restarted from the least initial value](bug-a-crash-restarts-from-the-least-choice.md)
 - [A partition during a rolling upgrade failed a right run](bug-a-cut-during-an-upgrade-fails-a-right-run.md)
 - [A silent name server stopped a host's loop, and made `status` call all nodes unreachable](bug-a-dead-name-server-stops-a-hosts-loop.md)
-- [`replace` said "fenced" of a dead replacement's own address](bug-a-dead-replacements-address-is-said-to-be-fenced.md)
 - [`check` crashed on a module with its own `DiskWrite`](bug-a-definition-named-diskwrite-crashes-check.md)
 - [A command that wrote a derived key tore backups](bug-a-derived-key-tears-a-backup.md)
 - [A `@durable` comment that belonged to no declaration was ignored](bug-a-detached-durable-mark-is-ignored.md)
@@ -66,29 +83,38 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One start with a fast clock stopped the checker, and everything passed](bug-a-fast-clock-turns-fail-into-pass.md)
 - [A first upgrade from an earlier release that a host refused could be neither finished nor undone](bug-a-first-upgrade-that-a-host-refuses-jams.md)
 - [The gate counted a founded start that no check took](bug-a-founded-start-that-no-check-takes.md)
+- [A founded start counted though no check took a step from it](bug-a-founded-start-that-takes-no-step.md)
+- [A full outbox also stopped a node from receiving](bug-a-full-outbox-stops-receiving.md)
+- [A full outbox made a step try every choice](bug-a-full-outbox-tries-every-choice.md)
 - [`down` and `up` failed a right design that keeps nothing on disk](bug-a-full-restart-fails-the-run.md)
 - [A global that one node only wrote was not treated as its state](bug-a-global-that-is-only-written-is-no-state.md)
 - [A guard's waiver outlasted an edit of its operator](bug-a-guards-waiver-outlasts-an-edit-of-its-operator.md)
+- [A JSON client that closed its half behind 1,024 requests kept its lock](bug-a-half-closed-client-keeps-its-lock.md)
 - [A handback ended the other keepers' streams](bug-a-handback-ends-the-keepers-streams.md)
-- [A node whose snapshot was given up kept its group from electing](bug-a-hollow-node-blocks-an-election.md)
 - [A checker that had not heard of a replacement failed a right run](bug-a-keeper-that-misses-a-replacement-fails-verify.md)
 - [A plain design's read of another node's part passed as no read](bug-a-key-changes-under-a-name.md)
 - [An embedded request changed its fields if a string in it contained "null"](bug-a-key-that-contains-null-changes-an-embedded-request.md)
 - [A record that was assigned to by a computed name gained no field](bug-a-keyed-record-gains-no-field.md)
 - [A kill of all nodes erased the failure of a revival](bug-a-kill-of-all-erases-a-revivals-failure.md)
 - [A kill while a host was being founded left its nodes blank](bug-a-kill-spoils-the-founding.md)
+- [A right macro with a large bound was refused as untried](bug-a-large-bound-makes-a-macro-untried.md)
 - [A later restart erased the failure of a revival](bug-a-later-restart-erases-a-revivals-failure.md)
 - [By a link, the cluster's user could aim root's `backup` at another file](bug-a-link-into-the-folder-lets-its-user-aim-root.md)
 - [A link's own macro changed the message, but only in the model](bug-a-links-own-macro-changes-the-message.md)
-- [`upgrade` refused an edit of one counter if a step listed them all](bug-a-list-of-counters-is-refused.md)
 - [A lost log of which a keeper had only heard was forgotten](bug-a-log-that-was-only-heard-of-is-forgotten.md)
+- [The longest password got HTTP 431 at `/metrics`](bug-a-long-password-cannot-open-the-metrics.md)
+- [A machine that was lost during a `replace` left a gap](bug-a-loss-during-replace-leaves-a-gap.md)
+- [Rotations that only a lost machine took brought an ended password back](bug-a-lost-hosts-rotations-bring-a-password-back.md)
 - [Losing the next authority's key blocked rotation for good](bug-a-lost-new-key-ends-all-rotation.md)
+- [A lost read hid a broken invariant](bug-a-lost-read-hides-a-broken-invariant.md)
 - [A lull doubled later writes to groups whose lead never moved](bug-a-lull-doubles-fast-writes-of-other-groups.md)
 - [A lull made a pipeline of redis-py's asyncio client lose writes](bug-a-lull-makes-asyncio-pipelines-lose-writes.md)
 - [`verify` passed a run whose macros it could not run](bug-a-macro-that-cannot-be-run-passes.md)
 - [The gate passed a macro that treated some messages unlike others](bug-a-macro-treats-some-messages-unlike-others.md)
+- [`build` hung on a link's macro with very many choices](bug-a-macro-with-many-choices-hangs-build.md)
 - [After a garbled flush, a host refused the log that its shadow had mended](bug-a-mended-log-is-refused.md)
 - [`check` passed a design that removed a message from a box before it could have arrived](bug-a-message-is-removed-from-another-box.md)
+- [A cluster file from the middle of a `replace` brought the old secret back](bug-a-mid-replace-file-revives-the-old-secret.md)
 - [`upgrade` refused a key that gains its migration's field](bug-a-migrated-key-is-refused.md)
 - [A misspelt `@durable` was ignored in silence](bug-a-misspelt-mark-is-ignored.md)
 - [The id of a process of the model blocked a plain design's upgrade](bug-a-model-only-id-blocks-a-plain-upgrade.md)
@@ -97,6 +123,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A failed lookup made hosts report every slot as failed](bug-a-name-server-fault-reports-all-slots-failed.md)
 - [`check` and `verify` could not follow a `with` that names an infinite set](bug-a-named-infinite-set-is-never-verified.md)
 - [A range or a choice of sets that had a name was built, and stopped the node](bug-a-named-range-is-built.md)
+- [A replacement had no `ca.pem`](bug-a-new-machine-has-no-ca-pem.md)
 - [A nil slice stopped an embedded node](bug-a-nil-slice-stops-an-embedded-node.md)
 - [`build` accepted a node that answers a client of another node of its role](bug-a-node-answers-another-nodes-client.md)
 - [A node that sat out a run made the next one fail](bug-a-node-that-sits-out-a-run-fails-the-next.md)
@@ -111,15 +138,19 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [One standard port let `split` pass a design whose clients use a channel](bug-a-ping-port-hides-a-channels-split.md)
 - [The first rolling upgrade from the last release failed a right run](bug-a-plain-upgrade-fails-a-right-run.md)
 - [A port's own macro changed the request, but only in the model](bug-a-ports-own-macro-changes-the-request.md)
+- [A power cut and a late machine failed a right run](bug-a-power-cut-and-a-late-machine-fail-a-right-run.md)
 - [A plain power cut gave a gap, since its copy "was behind"](bug-a-power-cut-is-called-a-copy-behind.md)
+- [A power cut left an idle store a gap](bug-a-power-cut-leaves-an-idle-store-a-gap.md)
 - [A power cut of a checker's machine could give a gap](bug-a-power-cut-of-a-checkers-machine-gives-a-gap.md)
 - [A power cut erased a failure](bug-a-power-cut-turns-fail-into-pass.md)
 - [A procedure's variable lacked the processes that never call it](bug-a-procedures-variable-lacks-the-processes-that-never-call-it.md)
 - [A plain process that used no mailbox crashed its node](bug-a-process-with-no-mailbox-crashes.md)
+- [`upgrade` called the change from 262fd4c's store unsafe, by a property that had another constant than the nodes](bug-a-property-keeps-the-models-constant.md)
 - [A quote in a reply hid a changed fee, and the replicas ended with different balances](bug-a-quote-hides-a-changed-fee.md)
 - [`upgrade` did not follow a rate that an edited condition sets to 0](bug-a-rate-that-is-set-to-zero-is-not-followed.md)
 - [A machine's restart revived a node that keeps nothing on disk](bug-a-reboot-revives-a-forgetful-node.md)
 - [A migration's rule that used recursion did not compile](bug-a-recursive-migration-does-not-compile.md)
+- [A refused copy of a folder locked out its original](bug-a-refused-copy-locks-out-its-original.md)
 - [`--dir ../D` named another cluster, from a folder that was entered by a link](bug-a-relative-dir-below-a-link-names-another-cluster.md)
 - [The change away from 262fd4c accepted an old disk](bug-a-released-binary-settles-an-old-disk.md)
 - [A migration made by an earlier release could not be reversed if it came with a new variable](bug-a-released-migration-cannot-be-reversed.md)
@@ -127,20 +158,24 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [After Ctrl-C, a second `restart` took two hosts of a group down together](bug-a-repeated-restart-stops-two-nodes-of-a-group.md)
 - [A reversal that was run again ended on the later design](bug-a-repeated-reversal-goes-forward.md)
 - [Two tries of a rotation left two passwords](bug-a-repeated-rotation-leaves-two-passwords.md)
+- [A repeated `trust` lost the writes of a node that had been sure](bug-a-repeated-trust-drops-a-sure-nodes-writes.md)
 - [A replaced machine's disk kept its power](bug-a-replaced-disk-keeps-the-secret.md)
 - [A replaced host's log no longer said that it was replaced](bug-a-replaced-host-was-not-told-so.md)
+- [A replaced machine went on getting the other hosts' logs](bug-a-replaced-machine-keeps-getting-logs.md)
 - [`replace` of one machine at a time gave the verdict `gaps`](bug-a-replaced-machine-leaves-a-gap.md)
 - [`replace` of a running machine made every check fail](bug-a-replaced-machine-that-runs-on-fails-verify.md)
+- [After a `replace` of all machines, no address could be corrected](bug-a-replacement-of-all-machines-cannot-be-corrected.md)
 - [A respelling that fails where the old code did not was shown to agree](bug-a-respelling-can-stop-a-node.md)
 - [A restart before a wait voided strong fairness](bug-a-restart-before-a-wait-voids-strong-fairness.md)
 - [A restart lost an output's values, though `check` proved that no fault does](bug-a-restart-empties-an-output.md)
 - [A checker that had been passed over kept no copy when it returned](bug-a-returned-checker-keeps-no-copy.md)
+- [A rival cluster file kept a machine's hosts down](bug-a-rival-cluster-file-keeps-hosts-down.md)
 - [An upgrade could not mend a group that a committed entry had stopped](bug-a-rolling-upgrade-cannot-mend-a-stopped-group.md)
 - [An invariant of a run took `Flushed(x)` for `x`, and `FaultsSoFar` for 0](bug-a-runs-invariant-took-placeholders.md)
+- [A second copy of a folder started after the first had run](bug-a-second-copy-overwrites-the-retirement.md)
 - [`simulate`, `chaos` and `judge` passed a wrong second reply](bug-a-second-reply-is-never-judged.md)
 - [A second start on an empty disk forgot that it was lost](bug-a-second-start-forgets-an-empty-disk.md)
 - [A second `app.Start` in one process got past the host's lock, and released it](bug-a-second-start-in-one-process-takes-the-lock.md)
-- [In the model, a send opened a broken connection again](bug-a-send-reopens-a-broken-connection.md)
 - [After an upgrade, a sender took a message that it had sent to another node](bug-a-sender-takes-its-own-old-message.md)
 - [A slow clock gave a well host a lost tail](bug-a-slow-clock-gives-a-well-host-a-lost-tail.md)
 - [The model never wiped a node of a declaration with one or two ids](bug-a-small-declaration-is-never-wiped.md)
@@ -148,6 +183,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A receipt from before a reversal gave a false gap](bug-a-stale-receipt-gives-a-false-gap.md)
 - [`down` said that a stopped cluster still ran, if another cluster had its ports](bug-a-stopped-released-cluster-is-said-to-run.md)
 - [A stray `cluster.toml` in a parent folder took root's files](bug-a-stray-cluster-file-takes-roots-files.md)
+- [A symbolic link hid the original of a moved folder](bug-a-symlink-hides-the-original.md)
 - [A table's keys were taken for the ids of processes](bug-a-tables-keys-are-taken-for-ids.md)
 - [`TestFollowGoesOnAfterADiskIsReplaced` failed on a busy machine](bug-a-test-copied-a-checkpoint-before-its-log.md)
 - [A test's kill raced with the last order of an upgrade](bug-a-test-raced-with-the-last-order-of-an-upgrade.md)
@@ -155,6 +191,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A disk that garbled the page being written lost earlier, acknowledged writes](bug-a-torn-page-takes-acknowledged-writes.md)
 - [`check` asked for a line that the configuration had](bug-a-translation-alone-is-refused.md)
 - [A waiver of `split` outlived an edit of its inputs](bug-a-waiver-outlives-an-edit-of-its-inputs.md)
+- [`rotate certificate` took a key that clients refuse](bug-a-weak-key-is-taken-for-clients.md)
 - [One error of a resource's `Write` dropped the writes of 997 other steps](bug-a-write-error-drops-committed-writes.md)
 - [After an abandoned restore, `status` and the alerts said that all was well](bug-abandoned-restore-looks-well.md)
 - [An accumulator escaped the limit of a recursion](bug-accumulator-passes-the-recursion-limit.md)
@@ -165,15 +202,18 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`acknowledge` exited with 0, and the verdict stayed `fail`](bug-an-acknowledgement-is-undone.md)
 - [A command that was undone kept what it did to a variable that its author added](bug-an-added-variable-is-not-undone.md)
 - [`defaultInitValue` in an `Any` was a string, and not `null`](bug-an-any-reply-has-no-null.md)
+- [An earlier release's `trust` cannot open a group of today's store that has a sure node](bug-an-earlier-trust-cannot-open-todays-store.md)
 - [A copy from before the first boot founded the cluster again](bug-an-early-copy-founds-the-cluster-again.md)
 - [`upgrade` did not follow an edit into later steps](bug-an-edit-is-not-followed-into-later-steps.md)
 - [`app.Start` revived a node that keeps nothing on disk](bug-an-embedded-forgetful-node-is-revived.md)
 - [A design with an embedded node could not undo a migration](bug-an-embedded-migration-has-no-way-back.md)
 - [An embedded node changed a Go string that was not UTF-8](bug-an-embedded-string-is-changed.md)
+- [An evicted worker paused though it had room](bug-an-evicted-worker-pauses-though-it-has-room.md)
 - [A signal during `fallocate` or `statfs` stopped the host](bug-an-interrupted-fallocate-stops-the-host.md)
 - [An interrupted `replace` left a node that never led](bug-an-interrupted-replace-leaves-a-node-draining.md)
 - [An interrupted `trust` jammed its group, or shut nodes out](bug-an-interrupted-trust-jams-the-group.md)
 - [An edit that was seen in one item of a tuple counted for the others](bug-an-item-of-a-tuple-hides-a-changed-fee.md)
+- [An old copy of a folder retired its newer original](bug-an-old-backup-retires-the-live-folder.md)
 - [After a reboot, an old copy of a data folder was accepted](bug-an-old-disk-after-a-reboot-repeats-tickets.md)
 - [An old disk of 262fd4c gave a false gap after an upgrade](bug-an-old-disk-without-receipts-gives-a-false-gap.md)
 - [After a restore, an earlier ticket was called unissued](bug-an-old-ticket-is-called-unissued.md)
@@ -181,12 +221,12 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Whoever overheard one order could give any](bug-an-overheard-order-gives-any-order.md)
 - [The gate missed a replaced operator behind another variable's initial value](bug-an-override-behind-an-initial-value-is-missed.md)
 - [`check` merged a node's addition to its own set with a message that was on its way](bug-an-own-addition-merges-with-a-late-message.md)
+- [The gate passed an own macro that lacked a delivery of the real link](bug-an-own-macro-lacks-a-real-delivery.md)
 - [With `--unchecked`, a migration that read another node's part lost that data](bug-an-unchecked-migration-reads-another-nodes-part.md)
 - [A message that was added to a mailbox with `to` in an unusual way was never sent](bug-an-unrecognised-send-stays-at-home.md)
 - [A node went on where its design fails in a condition](bug-an-unused-condition-is-not-evaluated.md)
 - [After an upgrade, senders sent a set's old messages again](bug-an-upgrade-sends-old-messages-again.md)
 - [A node without `Boot` started on a lost disk if another role had one](bug-another-roles-boot-excuses-a-lost-disk.md)
-- [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
 - [Any client could stop an empty group](bug-any-client-can-claim-a-group.md)
 - [Any client with `-py` in its name could be taken for redis-py's asyncio client](bug-any-py-client-is-taken-for-asyncio.md)
 - [An ASKING for another connection's ASK let a write pass a redirected one](bug-asking-passes-a-redirected-write.md)
@@ -197,6 +237,8 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A backup that could not be restored replaced a good one](bug-backup-that-cannot-be-restored.md)
 - [`backup` failed at a machine that had missed a rotation](bug-backup-uses-an-unconfirmed-password.md)
 - [Another build deleted a binary while its checks ran](bug-binary-is-pruned-during-the-gate.md)
+- [Breaks crowded a violation out of `upgrade`'s search](bug-breaks-crowd-a-violation-out-of-an-upgrades-search.md)
+- [A retired folder was refused after its data was brought back](bug-bringing-the-data-back-does-not-help.md)
 - [`build` exited with 1 for splits that were not judged](bug-build-calls-an-unjudged-split-a-violation.md)
 - [A busy port for peers cost a host its founding](bug-busy-peer-port-spends-the-founding.md)
 - [A change of design accepted an old disk that a plain start refuses](bug-changed-design-skips-old-disk-refusal.md)
@@ -253,6 +295,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`InMixedModel` spared a whole invariant during an upgrade](bug-in-mixed-model-spares-a-whole-invariant.md)
 - [Ctrl-C made a follower pass events that it had not read](bug-interrupted-follow-passes-unread-events.md)
 - [After an interrupted reversal, the way forward was not checked](bug-interrupted-reversal-skips-the-check.md)
+- [Interrupted rotations brought an ended password back](bug-interrupted-rotations-bring-a-password-back.md)
 - [A broken invariant was laid on whichever node moved last](bug-invariant-failure-names-innocent-node.md)
 - [ioredis counted a group twice after leaders moved](bug-ioredis-counts-groups-twice.md)
 - [An upgrade that could not be reversed did not say so](bug-irreversible-upgrade-says-nothing.md)
@@ -262,13 +305,13 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`judge` passed a cluster whose only node had died](bug-judge-passes-a-cluster-that-stays-dead.md)
 - [A kill in a long write of zeros made a node unsure](bug-kill-with-zeros-boots-unknown.md)
 - [A checker that lagged gave its whole backlog one cut](bug-lagging-checker-skips-cuts.md)
-- [A letter of over 64 MiB blocked a durable mailbox for good](bug-large-letter-blocks-a-durable-mailbox.md)
 - [A last JSON line without a newline was dropped in silence](bug-last-json-line-dropped.md)
 - [The length of a `Tail` that had no value was -1](bug-length-of-a-missing-tail.md)
 - [A `LET` around a recursive call was computed at each use](bug-let-in-recursion-exponential.md)
 - [An upgrade from 262fd4c that dropped an added command left it on](bug-level-32-passes-for-an-old-clusters-command.md)
 - [`load` could not follow a redirect on IPv6](bug-load-cannot-follow-moved-on-ipv6.md)
 - [On one machine, `upgrade --reverse --stop` let both versions serve at once](bug-local-reverse-stop-runs-both-versions.md)
+- [`instep log` showed other events in place of deleted ones](bug-log-shows-other-events-for-deleted-ones.md)
 - [The error for an overlong line named the line before, which took effect](bug-long-line-error-names-the-line-before.md)
 - [Ten seconds of acknowledged writes passed as a lost tail](bug-long-loss-passes-as-lost-tail.md)
 - [A lookup through two tables gave a stale value](bug-lookup-through-two-tables-stale.md)
@@ -282,6 +325,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A change that moved a process, or a part of a global, to another node left its data behind](bug-moved-part-of-a-global-is-lost.md)
 - [After a refused transaction, go-redis got another key's value](bug-multi-shifts-go-redis-replies.md)
 - [An operator inside its own argument hid a read of other nodes' state](bug-nested-call-hides-a-read-of-other-nodes.md)
+- [Nested functions stalled `upgrade`](bug-nested-functions-stall-upgrade.md)
 - [A table inside a container raced with its checkpoint](bug-nested-table-races-with-checkpoint.md)
 - [One new connection every half second held a follower's restart for 20 s](bug-new-connections-hold-a-restart.md)
 - [No test of real processes could see a missing flush](bug-no-real-test-saw-a-missing-flush.md)
@@ -294,8 +338,10 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [After a reversed upgrade, a retried ONCE denied a write that had run](bug-once-retry-denies-a-write-after-reversal.md)
 - [A retried ONCE was told that it was not run, and then took effect](bug-once-under-way-told-not-run.md)
 - [An edit that was seen in one assignment counted for the variable's others](bug-one-assignment-is-seen-for-another.md)
+- [One founded read stood for all of them](bug-one-founded-read-stands-for-all.md)
 - [`upgrade` saw one key, one new item or a step of neither version for another](bug-one-leaf-is-seen-for-another.md)
 - [Some PlusCal options gave another verdict than the translator and TLC](bug-options-that-the-translator-drops.md)
+- [A cluster file with CRLF lost the authority's key](bug-other-line-ends-lose-the-authoritys-key.md)
 - [An output gave its next value to a client that had gone](bug-output-value-goes-to-gone-client.md)
 - [A checker that restarted gave up a design's own macros](bug-own-macro-gap-after-clean-restart.md)
 - [A gone client with over 1,024 requests took an output's values without end](bug-paused-gone-client-swallows-outputs.md)
@@ -323,6 +369,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`replace`, run on the old machine, saved the new secret there](bug-replace-on-the-old-machine-gives-it-the-new-secret.md)
 - [`replace` said "fenced", and a seat still counted in two places](bug-replace-splits-a-group.md)
 - [Replacing a running machine could leave a gap](bug-replacing-a-running-machine-leaves-a-gap.md)
+- [A replay went back to old forks, and failed a right run](bug-replay-goes-back-to-old-forks.md)
 - [`replicated` confirmed additions that stopped all its replication](bug-replicated-stops-converging-past-64-mib.md)
 - [Requests of clients that had gone piled up without a bound](bug-requests-of-gone-clients-pile-up.md)
 - [`upgrade` refused harmless respellings, and its waiver covered harmful edits too](bug-respellings-refused.md)
@@ -352,6 +399,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [An upgrade that skipped versions left out a migration's rule](bug-skipped-version-skips-a-rule.md)
 - [A snapshot never ended under writes that changed nothing](bug-snapshot-never-ends.md)
 - [A snapshot took a follower past its memory budget](bug-snapshot-passes-memory-budget.md)
+- [The models of `split` and `upgrade` broke no connection](bug-split-and-upgrade-break-no-connection.md)
 - [`split` explained a second grant by a close that never happened](bug-split-cannot-see-a-close.md)
 - [`split` counted a step that a constraint dropped](bug-split-counts-a-dropped-step.md)
 - [`split` counted an operand that never decided](bug-split-counts-an-operand-that-never-decided.md)
@@ -376,10 +424,13 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Clients that read slowly but steadily were disconnected](bug-steady-readers-cut-off.md)
 - [A stored integer was compiled as a small one](bug-stored-integer-is-compiled-as-small.md)
 - [A stored set was compiled as always empty](bug-stored-set-is-compiled-as-empty.md)
+- [Under `sudo`, `backup` and `restore` ran the user's binary as root](bug-sudo-backup-runs-the-users-binary-as-root.md)
+- [Under `sudo`, `build` wrote through a user's link](bug-sudo-build-writes-through-a-users-link.md)
 - [Under `sudo`, a user who reached the folder by a second group was locked out](bug-sudo-locks-out-a-user-with-a-second-group.md)
 - [Under `sudo`, a relative `--dir` failed from a private folder](bug-sudo-refuses-a-relative-dir.md)
 - [Under `sudo`, only `--dir` could be relative](bug-sudo-refuses-other-relative-paths.md)
 - [Under `sudo`, the user's binary ran as root](bug-sudo-runs-the-users-binary-as-root.md)
+- [The tool stayed root in a folder that appeared after it had begun](bug-sudo-stays-root-if-the-folder-appears-late.md)
 - [A sum gave one group's total](bug-sum-gives-one-groups-total.md)
 - [`Tail` of a boxed string stopped the node](bug-tail-of-a-boxed-string.md)
 - [Taking a message and answering it in one `||` was refused](bug-take-and-send-in-one-statement-is-refused.md)
@@ -391,13 +442,14 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The gate passed a macro that it could not try](bug-the-gate-skips-a-macro-that-it-cannot-try.md)
 - [The model dropped a third equal message to a set](bug-the-model-drops-a-third-equal-message.md)
 - [The prover took different code for the same, and the replicas ended with different balances](bug-the-prover-confuses-names.md)
-- [With many groups on a host, the store filled its own disk, and could not start again](bug-the-store-fills-its-own-disk-for-good.md)
 - [The checked upgrade from each released store exited with 3 again](bug-the-stores-waivers-go-stale.md)
+- [Under `sudo`, the user's binary could open root's terminal](bug-the-users-binary-could-open-roots-terminal.md)
 - [A process saw a message that the model hid from it](bug-thread-sees-message-for-other-node.md)
 - [A global with keys of three parts was shared, and read stale](bug-three-part-key-not-refused.md)
 - [A mailbox with keys of three parts dropped every message](bug-three-part-mailbox-loses-messages.md)
 - [The store's checks passed a design that lost what a trusted node held](bug-trust-check-passes-a-losing-design.md)
 - [A clock that went back let an earlier `trust` overrule a later one](bug-trust-is-ordered-by-a-clock.md)
+- [`trust` lost writes that named nodes held](bug-trust-loses-a-named-nodes-writes.md)
 - [Trusting nodes one at a time jammed their group](bug-trust-one-at-a-time-jams-the-group.md)
 - [A node that missed `trust` acknowledged writes that it never stored](bug-trust-returning-node-acks-what-it-lacks.md)
 - [A node that missed `trust` won an election with the history that was given up](bug-trust-returning-node-takes-the-lead.md)
@@ -431,6 +483,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [An upgrade gave each process another one's data](bug-upgrade-swaps-nodes-data.md)
 - [An upgrade gave one port's address to another](bug-upgrade-swaps-ports.md)
 - [An upgrade switched a design's own macros off](bug-upgrade-switches-macros-off.md)
+- [`upgrade` waited for a constant to differ](bug-upgrade-waits-for-a-constant-to-differ.md)
 - [`verify` failed a host that started during the check](bug-verify-fails-a-booting-host.md)
 - [`verify` failed a dead host's folder that was being deleted](bug-verify-fails-a-folder-being-deleted.md)
 - [`verify` called a true invariant false for `colour\[HostOf\[self\]\]`](bug-verify-fails-right-run.md)
