@@ -7,7 +7,6 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 
 - [Each bug since 262fd4c, with its cause and its fix](bugs.md)
 - [The manual's exceptions, and where its pages disagreed](exceptions.md)
-- [Parts of fixed bugs that are left](parts-left-open.md)
 - [Suspicions about restores and slow disks that did not show](suspicions-of-restores-and-slow-disks.md)
 
 ## The language and its meaning

@@ -39,6 +39,8 @@ An earlier release's tool [cannot open a group](bug-an-earlier-trust-cannot-open
 **The models.** `CanElect` no longer counts a node that has missed a run, which is that cost. A blank node can now be sure and then unsure within one boot, so in an era `BlankUntilSure` stands for a clause of `UnsureNodesKnowIt`.
 An order of `trust` in the walks may now go to a majority.
 
+An independent tester (a model) found `CanElect` weaker than that needs, so it now counts only the runs that the electing nodes know of. The walks of `trust.cfg` caught one plant three times later than before, so there are three times as many.
+
 **Wrong at first.** The node became unsure in the step in which it voted. The released store's rules call that vote dishonest, so the way back failed its check. It now drops that one message.
 
 **Dropped.**

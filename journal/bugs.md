@@ -38,6 +38,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
 - [A letter of over 64 MiB blocked a durable mailbox for good](bug-large-letter-blocks-a-durable-mailbox.md)
 - [A repeated `trust` shuts out a node that heard of the first run](bug-a-repeated-trust-shuts-out-a-node.md)
+- [An old run of `trust` that was cut short makes a later one refuse](bug-an-old-cut-trust-refuses-a-later-one.md)
 - [A node whose snapshot was given up kept its group from electing](bug-a-hollow-node-blocks-an-election.md)
 - [With many groups on a host, the store filled its own disk, and could not start again](bug-the-store-fills-its-own-disk-for-good.md)
 - [A power cut before a host's first boot cost it its founding](bug-a-power-cut-spoils-the-founding.md)

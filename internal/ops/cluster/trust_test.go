@@ -409,6 +409,17 @@ func TestOnlyAnUnfinishedRunAsksForItsSureNodes(t *testing.T) {
 	}
 }
 
+// A run is cut short, and the group elects leaders all the same. Later, two of the nodes that it found sure lose their power.
+func TestAnUnfinishedRunIsOverOnceItsGroupHasServed(t *testing.T) {
+	f := &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}}
+	term := must(f.beginEras([]Node{{ID: 0, up: true}, {ID: 1, up: true}}, []int{0}))[0] + 5
+	group := []Node{{ID: 0, Unsure: true}, {ID: 1, Unsure: true}, {ID: 2}, {ID: 3}, {ID: 4}}
+	for i := range 4 {
+		group[i].up, group[i].term, group[i].progress = true, term, 100
+	}
+	known.Issue(t, "an-old-cut-trust-refuses-a-later-one", requireOnceSure(group, []int{0}, must(readByGroup[lineage](f, lineageFile))[0]))
+}
+
 // The group has been trusted before. One node has only heard of a run that is cut short, and another stays away.
 func TestANodeThatHeardOfAnUnfinishedTrustFollowsTheNext(t *testing.T) {
 	f := &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}}
