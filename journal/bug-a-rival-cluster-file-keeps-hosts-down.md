@@ -8,4 +8,7 @@ Found by an independent tester (a model) of the operator's tools. It came with t
 
 **Fix.** The two are merged, by the rule with which the tool reconciles rosters.
 
-**Test.** `TestAHostThatCrashesOnARivalFileStartsWithBothChanges`.
+**What failed.** At first a file that lagged still gave its credentials, if their number was higher. Another tester (a model) put such a file on one machine, and all three took an ended password, in 4 of 4 runs.
+The process now keeps its own. If it really lacks that rotation, the next `rotate` brings it.
+
+**Tests.** `TestAHostThatCrashesOnARivalFileStartsWithBothChanges` and `TestAnEarlierFileBringsNoCredentialsByItsNumber`.

@@ -36,6 +36,11 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 			next.Secret, next.OtherSecrets = known.Secret, known.OtherSecrets
 		}
 		next.OtherSecrets = slices.DeleteFunc(slices.Clone(next.OtherSecrets), func(s string) bool { return ageOf(s) < known.oldestSecret() })
+		if next.Rotation > known.Rotation { // no machine need have confirmed that rotation, and its password may have ended
+			next.TLS.CertRotation = min(next.TLS.CertRotation, known.TLS.CertRotation)
+			next.TLS.Cert, next.TLS.Key = known.TLS.Cert, known.TLS.Key
+			next.setCredentials(known.credentials())
+		}
 		if err := next.merge([]*Cluster{known}, nil); err != nil {
 			return nil, err
 		}
