@@ -9,6 +9,7 @@ import (
 
 	"instep/internal/checker/check"
 	"instep/internal/model/project"
+	"instep/internal/selftest/known"
 )
 
 const twoBoots = `---- MODULE M ----
@@ -32,6 +33,9 @@ Early == TLCGet("level") < 2 \/ SomeBlank
 Founded == Spec /\ ~SomeBlank
 AfterAFault == FaultsSoFar' > 0
 RightNew == Spec /\ RightBlank
+Idling == Init /\ [][Next \/ (UNCHANGED left /\ UNCHANGED vars)]_vars
+Subscripted == Init /\ [][<<Next>>_vars]_vars
+FewFaults == FaultsSoFar <= 1
 ====`
 
 func TestOneInitialStateMustHaveEveryBootFounded(t *testing.T) {
@@ -40,6 +44,8 @@ func TestOneInitialStateMustHaveEveryBootFounded(t *testing.T) {
 		"SPECIFICATION Spec":                            "",
 		"CONSTRAINTS Shallow Brief":                     "",
 		"SPECIFICATION LeftNew, SPECIFICATION Spec":     "",
+		"SPECIFICATION Idling":                          "",
+		"SPECIFICATION Subscripted":                     "",
 		"SPECIFICATION LeftNew":                         both,
 		"CONSTRAINT SomeBlank":                          both,
 		"SPECIFICATION LeftNew, SPECIFICATION RightNew": both,
@@ -69,8 +75,11 @@ Safe == seen[1] # "founded"
 OneNode == boots[1].state = "founded" => early'[1] = "nothing"
 OneRead == boots[1].state = "founded" => UNCHANGED seen
 BeforeAFault == FaultsSoFar' = 0 => UNCHANGED seen
+ByVars == vars[1][1].state = "founded" => UNCHANGED seen
+ByATuple == <<boots>>[1][1].state = "founded" => UNCHANGED seen
+InUnchanged == UNCHANGED <<boots, IF boots[1].state = "founded" THEN seen ELSE 0>>
 ====`
-	for _, constraint := range []string{"OneNode", "OneRead", "BeforeAFault"} {
+	for _, constraint := range []string{"OneNode", "OneRead", "BeforeAFault", "ByVars", "ByATuple", "InUnchanged"} {
 		got, err := foundings(t, map[string]string{
 			"M.tla": design,
 			"M.cfg": "ACTION_CONSTRAINT " + constraint + "\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
@@ -130,4 +139,19 @@ func TestAFoundedStartMustTakeAStep(t *testing.T) {
 			t.Errorf("with %s the holes are %q, and not %q: %v", config, got, want, err)
 		}
 	}
+}
+
+func TestAHarmlessBoundOnFaultsKeepsTheFounding(t *testing.T) {
+	got, err := foundings(t, map[string]string{
+		"M.tla": twoBoots,
+		"M.cfg": "CONSTRAINT FewFaults\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if got != nil {
+		wrong = fmt.Errorf("the holes are %q", got)
+	}
+	known.Issue(t, "a-harmless-constraint-loses-the-founding", wrong)
 }

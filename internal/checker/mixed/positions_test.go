@@ -3,12 +3,14 @@ package mixed_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"instep/internal/checker/explore"
 	"instep/internal/checker/mixed"
+	"instep/internal/selftest/known"
 )
 
 // A page of a backup has a cursor and keys, which are the same in both versions, among balances that are not.
@@ -96,4 +98,26 @@ func TestNestedFunctionsAreTracedQuickly(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Allocations stand for time, which depends on the machine's load. So this test is not parallel.
+func TestOperatorsInNestedFunctionsAreTracedQuickly(t *testing.T) {
+	const operators = "LET F0(x) == IF Rate > 0 THEN x + 7 ELSE x  F1(x) == F0(x) + F0(x + 1)  F2(x) == F1(x) + F1(x + 2) IN "
+	allocations := func(keys string) uint64 {
+		step := fmt.Sprintf("books := %s[i \\in %s |-> [j \\in %[2]s |-> F2(n)]];", operators, keys)
+		old, next := withRate(t, "books = <<>>, \\* @durable", "0", step)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // which leaves out the search, but not the tracer
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := mixed.Check(ctx, old, next, mixed.Options{})
+		must(t, err)
+		runtime.ReadMemStats(&after)
+		return after.Mallocs - before.Mallocs
+	}
+	var wrong error
+	if byKeys, whole := allocations("1..Len(log)"), allocations("DOMAIN log"); byKeys > 3*whole {
+		wrong = fmt.Errorf("%d allocations on a range, and %d on a domain", byKeys, whole)
+	}
+	known.Issue(t, "operators-in-nested-functions-stall-upgrade", wrong)
 }

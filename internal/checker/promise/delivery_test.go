@@ -211,3 +211,14 @@ Safe == me[1] = 1
 		}
 	}
 }
+
+func TestALossyMacroWithSeveralChoicesPasses(t *testing.T) {
+	g := gated{settings: `kind = "link"`, write: `if (Len($variable) < 12) {
+		with (q = Append($variable, $value), lost \in SUBSET DOMAIN q) { yield Without(q, lost); } } else { yield $variable; }`,
+		read: `with (i \in DOMAIN $variable, m = $variable[i]) { $variable := Without($variable, {i}); yield m; }`}
+	var wrong error
+	if got := g.holes(t); got != "" {
+		wrong = fmt.Errorf("the holes are %q", got)
+	}
+	known.Issue(t, "a-bounded-lossy-macro-is-refused-or-slow", wrong)
+}
