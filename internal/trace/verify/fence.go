@@ -229,16 +229,13 @@ func (n *node) judgeSighting(s sighting) bool {
 	gap = cmp.Or(gap, peer.undecidable(n, s.at.clock))
 	read := &receipt{at: s.at, owed: s.owed}
 	switch {
-	case peer.published.isLoaded && peer.published.value == s.value:
-	case n.excuses(read, peer):
-		peer.noteUnmatched(s.at.clock, false)
+	case peer.published.isLoaded && peer.published.value == s.value, n.excuses(read, peer):
 	case peer.host.horizon < s.at.clock || peer.err != nil || peer.contests(n, s.at.clock):
 		return false
 	case peer.failure != nil && earlier(peer.failure, n.failureAt(LayerResource, s.at)) == peer.failure:
 		return false
 	case gap != nil:
 		peer.noteUnrecorded(gap, s.at.clock)
-		peer.noteUnmatched(s.at.clock, false)
 	case n.isPast(s.at.clock) || peer.isPast(s.at.clock):
 		n.passOverRead(read)
 	default:
