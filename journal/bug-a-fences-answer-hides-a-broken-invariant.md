@@ -8,4 +8,7 @@
 
 **Fix.** It is undone: a fence's answer keeps no node out of a cut.
 
+**Test.** `TestALostPublicationThatAFenceSawHidesNoViolation` in `internal/trace/verify/cuts_test.go`. With the undone lines put back, it gets `pass` where the answer was marked, and `gaps` where it was not.
+The tester's script ran once in each of its three modes, and gave the right verdicts.
+
 **Cost.** The false `fail` that it was meant to prevent may be possible through a fence. No run has shown one.

@@ -151,6 +151,20 @@ func TestAMarkedTailThatWasReadHidesNoViolation(t *testing.T) {
 	known.Issue(t, "a-brief-stall-hides-a-broken-invariant", wrong)
 }
 
+// A power cut takes the publication of host 2 that host 0 has seen. An invariant of the others is false while it is down.
+func TestALostPublicationThatAFenceSawHidesNoViolation(t *testing.T) {
+	t.Parallel()
+	invariant := between(0, 70, 140)
+	t.Run("marked", func(t *testing.T) {
+		r := simulate(t, "fence-brief")
+		r.requireCulprit(r.afterMarkedTail("fence-before", invariant), 0, 70)
+	})
+	t.Run("unmarked", func(t *testing.T) {
+		r := simulate(t, "fence-brief")
+		r.requireCulprit(r.run(r.recording(), verify.Options{Invariants: []string{invariant}}), 0, 70)
+	})
+}
+
 // stallBriefly follows a run in which host 1's copy stalls for less than a second. An invariant is false only meanwhile.
 func (r *recorded) stallBriefly(opts verify.Options) *verify.Result {
 	k := newKeeper(r.t)

@@ -123,7 +123,7 @@ func miscompile(module string) error {
 
 var driver = sync.OnceValues(func() (string, error) {
 	module := filepath.Join(workDir, "module")
-	for _, design := range []string{"testdata/lab", "testdata/fifo", "testdata/zoo"} {
+	for _, design := range []string{"testdata/lab", "testdata/fifo", "testdata/zoo", "testdata/fence"} {
 		if _, err := build.Source(context.Background(), build.Options{Project: must(project.Open(design)), Emit: module, Unchecked: true}); err != nil {
 			return "", err
 		}
@@ -190,6 +190,8 @@ func simulate(t *testing.T, scenario string, bug ...string) *recorded {
 		r.design = "testdata/fifo"
 	} else if scenario == "zoo" {
 		r.design = "testdata/zoo"
+	} else if strings.HasPrefix(scenario, "fence") {
+		r.design = "testdata/fence"
 	}
 	if strings.Contains(scenario, "upgrade") {
 		r.next = r.design

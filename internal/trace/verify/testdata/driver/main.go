@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"instep/designs/fence"
 	"instep/designs/fifo"
 	"instep/designs/lab"
 	"instep/designs/zoo"
@@ -75,6 +76,8 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		design = fifo.Design
 	case "fifo-long", "fifo-long-before":
 		design, options.Retain = fifo.Design, 640<<10
+	case "fence-before", "fence-brief":
+		design = fence.Design
 	case "zoo":
 		design = zoo.Design
 	case "paused-before", "paused-after", "rebooted-long":
@@ -138,7 +141,9 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	}
 	pass()
 	switch scenario {
-	case "fifo", "zoo":
+	case "fifo", "zoo", "fence-before":
+	case "fence-brief":
+		restart(third, func() { third.PowerCut(); c.Run(700 * time.Millisecond) })
 	case "fifo-cut":
 		overtake()
 	case "fifo-upgrade", "fifo-upgrade-cut":
