@@ -9,6 +9,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [redis-py's asyncio client doubles writes if the gateway does not recognise it](bug-an-unrecognised-asyncio-client-doubles-writes.md)
 - [An old disk that no copy went beyond passed as a lost tail](bug-an-old-disk-looks-like-a-power-cut.md)
 - [An earlier cluster file brings an ended password back](bug-an-earlier-cluster-file-revives-a-password.md)
+- [An abandoned `--cert` overrules the certificate that all machines confirmed](bug-a-lost-hosts-certificate-comes-back.md)
 - [The original of a moved folder still starts](bug-a-moved-folders-original-still-starts.md)
 - [A trial of a copy locks out its original](bug-a-trial-of-a-copy-locks-out-the-original.md)
 - [A folder and its retired original are both refused if they change places](bug-swapped-folders-are-both-refused.md)
@@ -33,6 +34,10 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A partition of over a minute left a gap for good](bug-a-long-partition-leaves-a-gap.md)
 - [In the model, a send opened a broken connection again](bug-a-send-reopens-a-broken-connection.md)
 - [`upgrade` refused an edit of one counter if a step listed them all](bug-a-list-of-counters-is-refused.md)
+- [`upgrade` gives the nodes' copy of a constant the model's value](bug-a-nodes-copy-of-a-constant-keeps-the-models-value.md)
+- [Operators in nested functions stall `upgrade`](bug-operators-in-nested-functions-stall-upgrade.md)
+- [A harmless constraint loses the founding](bug-a-harmless-constraint-loses-the-founding.md)
+- [`build` refuses a right lossy macro with many choices, or is slow on it](bug-a-bounded-lossy-macro-is-refused-or-slow.md)
 - [Full boxes deadlock nodes that must send before they can take a message](bug-full-boxes-deadlock-nodes-that-must-send.md)
 - [One wrong declaration stopped a group for good](bug-a-changed-command-stops-a-group-for-good.md)
 - [A checked upgrade stopped a node with a message of the other version](bug-another-versions-message-stops-a-node.md)
@@ -55,6 +60,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A backup that was written over the cluster's folder passed for the latest](bug-a-backup-written-over-its-folder-passes.md)
 - [A bag of equal messages ignored its capacity](bug-a-bag-ignores-its-capacity.md)
 - [A block over 1 GiB was flushed, and recovery would not read it](bug-a-block-is-written-that-cannot-be-read.md)
+- [A boot in a tuple hid from the founding gate](bug-a-boot-in-a-tuple-hides-from-the-founding-gate.md)
 - [A migration gave no field to a record in a boxed value](bug-a-boxed-record-gains-no-field.md)
 - [Two right broadcasts were refused](bug-a-broadcast-over-another-domain-is-refused.md)
 - [A bag's operator with a cap was compiled as a plain addition](bug-a-capped-bag-is-compiled-without-its-cap.md)
@@ -82,6 +88,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Messages for a process that was done blocked the others of its node](bug-a-done-thread-blocks-its-senders.md)
 - [After a fast clock, `verify` did not wait for the checkers](bug-a-fast-clock-makes-verify-pass-unchecked-events.md)
 - [One start with a fast clock stopped the checker, and everything passed](bug-a-fast-clock-turns-fail-into-pass.md)
+- [A fence's answer hid a broken invariant](bug-a-fences-answer-hides-a-broken-invariant.md)
 - [A first upgrade from an earlier release that a host refused could be neither finished nor undone](bug-a-first-upgrade-that-a-host-refuses-jams.md)
 - [The gate counted a founded start that no check took](bug-a-founded-start-that-no-check-takes.md)
 - [A founded start counted though no check took a step from it](bug-a-founded-start-that-takes-no-step.md)
