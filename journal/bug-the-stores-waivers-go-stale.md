@@ -9,7 +9,7 @@ The full list needs no search, and `TestTheStoreWaivesWhatHasChangedSinceEachRel
 The way back to 277547b0 has other ids, which the real upgrade showed by refusing it. Those are listed too.
 
 **Seen.** At `--effort 0.03` the searches pass from all three releases, and back to 277547b0. Three real nodes of 277547b0 took the checked upgrade, to the store of one commit earlier, in 18 minutes of processor time. They kept their data, and `verify` passed.
-The default effort has not been run.
+After the last change of the store, the searches passed at `--effort 0.03` from all four releases and back to the last two, and at 0.2 from 262fd4c. They have not been run to their end at the default effort.
 
 **Cost.** The store's own upgrades now rest wholly on the searches for violations, and on that reading. Before, about a quarter of the edits had to be seen. An edit of your own must still be seen.
 

@@ -155,3 +155,18 @@ func TestAHarmlessBoundOnFaultsKeepsTheFounding(t *testing.T) {
 	}
 	known.Issue(t, "a-harmless-constraint-loses-the-founding", wrong)
 }
+
+func TestAStutteringStepInAnOperatorKeepsTheFounding(t *testing.T) {
+	got, err := foundings(t, map[string]string{
+		"M.tla": strings.Replace(twoBoots, "Idling ==", "Keep(x) == UNCHANGED x\nKeeping == Init /\\ [][Next \\/ Keep(vars)]_vars\nIdling ==", 1),
+		"M.cfg": "SPECIFICATION Keeping\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if got != nil {
+		wrong = fmt.Errorf("the holes are %q", got)
+	}
+	known.Issue(t, "a-harmless-constraint-loses-the-founding", wrong)
+}

@@ -45,3 +45,29 @@ func TestAnAbandonedCertificateDoesNotOverruleTheHosts(t *testing.T) {
 	}
 	known.Issue(t, "a-lost-hosts-certificate-comes-back", wrong)
 }
+
+// The file lags only in that it still lists an ended secret. Hosts exchange rosters only if their revisions differ.
+func TestAFileThatIsPutRightClaimsNoRotationThatItLacks(t *testing.T) {
+	c := withTLS(t)
+	c.Dir = t.TempDir()
+	copied := *c
+	c.Secret = "1." + c.Secret
+	copied.Secret, copied.OtherSecrets = c.Secret, []string{copied.Secret}
+	copied.Revision, copied.Rotation, copied.Password = c.Revision+1, c.Rotation+1, "second"
+	if err := c.Save(); err != nil {
+		t.Fatal(err)
+	}
+	running, err := Load(c.Dir)
+	if err := errors.Join(err, copied.Save()); err != nil {
+		t.Fatal(err)
+	}
+	saved, err := running.Edit(func(*Cluster) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if saved.Revision == copied.Revision && saved.Password != copied.Password {
+		wrong = errors.New("it has the revision of the rotation, and not its password")
+	}
+	known.Issue(t, "a-copied-file-strands-a-rotation", wrong)
+}
