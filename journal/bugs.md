@@ -473,6 +473,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Two runs of `replace` at once left machines with different secrets](bug-two-replaces-split-the-secret-for-good.md)
 - [Two restarts at once stopped two nodes of a group](bug-two-restarts-stop-two-nodes.md)
 - [Two restores at once jammed a cluster](bug-two-restores-jam-a-cluster.md)
+- [Two tests failed now and then, by what they assumed](bug-two-tests-assumed-their-timing.md)
 - [`outcome unknown` showed a write that a crash then lost](bug-unknown-shows-an-unflushed-write.md)
 - [An argument that the design never evaluates stopped the node](bug-unneeded-argument-stops-node.md)
 - [`up` just after the folder was moved exited with 0, and the cluster then went down](bug-up-after-a-move-says-that-it-serves.md)
