@@ -125,11 +125,13 @@ func TestFiveArchetypesMakeANode(t *testing.T) {
 	out, _ := exec.Command(tool, "verify", "--json", "--dir", c.Dir).Output()
 	var whole struct {
 		Result   string
-		FirstBad struct{ Reason, Allowed string } `json:"first_bad"`
+		FirstBad struct{ Reason, Allowed, Recorded string } `json:"first_bad"`
 	}
 	must(t, json.Unmarshal(out, &whole))
 	bad := whole.FirstBad
-	if whole.Result != "pass" && (!strings.HasPrefix(bad.Reason, "the macro Fifo cannot yield this message") || !strings.Contains(bad.Allowed, `source |-> 1, type |-> "beat"`)) {
+	isByTheKill := strings.HasPrefix(bad.Reason, "the macro Fifo cannot yield this message") &&
+		strings.Contains(bad.Allowed, `source |-> 1, type |-> "beat"`) && strings.Contains(bad.Recorded, `"after"`)
+	if whole.Result != "pass" && !isByTheKill {
 		t.Errorf("the recording did not pass: %s", out)
 	}
 }

@@ -4,10 +4,13 @@
 
 **`TestFiveArchetypesMakeANode`** kills a leader that beats every 20 ms, and required `verify` to pass. The kill came 3 ms after a beat was sent, and the follower next read a client's note.
 The design's own macro `Fifo` has one order for all senders, which a real link does not give, so the `fail` was right.
-The test now requires a pass without the macros, and with them allows only this failure, for a beat of the killed node.
+The test now requires a pass without the macros, and with them allows only this failure, for a beat of the killed node that the note after the kill overtakes.
 
-**`TestAReplayThatLosesItsPlaceDoesNotGoBackToOldForks`** cuts each host's copy at 60% of its blocks, and waited for a check to reach 59% of host 0's. In that recording, host 1's copy ended about 30 ms before host 0's, and no check goes beyond the shortest.
-Its set-up now waits for the earliest of the three. What it asserts is unchanged.
+**`TestAReplayThatLosesItsPlaceDoesNotGoBackToOldForks`** has a set-up that follows 300,000 events, within the one minute of `followUntil`. Beside all other tests, it had replayed them all after 66 s.
+That minute now counts from the last event replayed, so a follower that is stuck still fails. What the test asserts is unchanged.
+
+**Wrong guess.** That one host's copy ended before the clock that the set-up waits for. An independent tester (a model) measured that it does not, and got the same failure by starving the test of the processor.
+It also asked that the lost beat be tied to the kill.
 
 **Also seen.** In three runs before that one, which ran at a raised priority beside other work, 11, 1 and 1 tests failed, mostly with "outcome unknown". In the run at the usual priority, a probe saw no flush of over 0.3 s, and no test failed so.
 The cause of those stalls was not traced.

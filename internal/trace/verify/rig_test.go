@@ -243,16 +243,25 @@ func (r *recorded) expect(opts verify.Options, verdict verify.Verdict, parts ...
 // followUntil follows a recording until a verdict so far is the one wanted, and gives the last.
 func (r *recorded) followUntil(recording verify.Recording, opts verify.Options, wanted func(*verify.Result) bool) *verify.Result {
 	r.t.Helper()
-	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+	ctx, cancel := context.WithCancel(r.t.Context())
 	defer cancel()
+	stuck := time.AfterFunc(time.Minute, cancel) // from the last event that it replayed: it may get little of the processor
+	defer stuck.Stop()
+	var events int64
+	isMet := false
 	opts.Follow = true
 	opts.Report = func(sofar *verify.Result) {
+		if sofar.Events > events {
+			events = sofar.Events
+			stuck.Reset(time.Minute)
+		}
 		if wanted(sofar) {
+			isMet = true
 			cancel()
 		}
 	}
 	result := must(verify.Run(ctx, r.open(), recording, opts))
-	if ctx.Err() == context.DeadlineExceeded {
+	if ctx.Err() != nil && !isMet {
 		r.t.Fatalf("the follower stays at %v", result)
 	}
 	return result

@@ -46,11 +46,10 @@ func TestAReplayThatLosesItsPlaceDoesNotGoBackToOldForks(t *testing.T) {
 			t.Parallel()
 			r := simulate(t, "rebooted-long")
 			checker, standIn := newKeeper(t), newKeeper(t)
-			marked := uint64(math.MaxUint64) // a check gets only as far as the shortest copy
 			for host := range r.Hosts {
 				checker.add(r, host, r.clockAt(host, 0.6), mirror.Unavailable)
-				marked = min(marked, r.clockAt(host, 0.59))
 			}
+			marked := r.clockAt(0, 0.59)
 			r.followUntil(checker.alone(r), defaults, func(sofar *verify.Result) bool { return sofar.Clock >= marked })
 			standIn.forks(r)
 			r.deleteBefore(1 << 20)
