@@ -50,7 +50,9 @@ func TestAReplayThatLosesItsPlaceDoesNotGoBackToOldForks(t *testing.T) {
 				checker.add(r, host, r.clockAt(host, 0.6), mirror.Unavailable)
 			}
 			marked := r.clockAt(0, 0.59)
-			r.followUntil(checker.alone(r), defaults, func(sofar *verify.Result) bool { return sofar.Clock >= marked })
+			inShortRounds := defaults // so that its progress shows
+			inShortRounds.RoundBytes = 256 << 10
+			r.followUntil(checker.alone(r), inShortRounds, func(sofar *verify.Result) bool { return sofar.Clock >= marked })
 			standIn.forks(r)
 			r.deleteBefore(1 << 20)
 			k := keeperOf(r)
