@@ -14,3 +14,6 @@ It also asked that the lost beat be tied to the kill.
 
 **Also seen.** In three runs before that one, which ran at a raised priority beside other work, 11, 1 and 1 tests failed, mostly with "outcome unknown". In the run at the usual priority, a probe saw no flush of over 0.3 s, and no test failed so.
 The cause of those stalls was not traced.
+
+**Not explained.** In a later run on an idle machine, `TestTheStoreKeepsItsPromises/links_and_hosts` was `incomplete`. One `GET` of 8,241 requests got no reply before its client gave up, after the last fault, while its node answered a later one.
+The history was linearizable. It is not known whether the store was slow, as in an election beside all other tests, or dropped the request. The test is unchanged.
