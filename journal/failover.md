@@ -118,3 +118,9 @@ A read waits for a round of messages that began after it came. Where a majority 
 ## Client libraries with the settings of the manual
 
 With these settings, a killed leader cost node-redis 0.6 s in release 0.2.0. A rolling restart gave no client an error, except that rueidis without `AlwaysPipelining` had up to six `EOF`s, in four runs of eight.
+
+## A slow link in a bare majority
+
+**Open, and not traced.** An independent tester's harness showed it once. Five replicas ran with TLS. A leader was cut off, missed 3 MB of writes, and returned over a link of 10 Mbit/s while two others were killed.
+The group took no write in the 70 s that the harness waits, and its nodes kept losing their leader. It served once the link was fast again and the others were back. No answer was wrong, and `verify` passed.
+The other such trial of that run took about 4 s. The machine was running other tests too. It is not known whether earlier releases do the same.
