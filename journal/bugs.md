@@ -24,6 +24,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`verify` passes a run whose invariant was false between two cuts](bug-an-invariant-between-two-cuts-passes.md)
 - [A brief stall hides a broken invariant](bug-a-brief-stall-hides-a-broken-invariant.md)
 - [A short copy meets later checkpoints, and a right run fails](bug-a-short-copy-meets-later-checkpoints.md)
+- [`verify` fails a simulated run of the store at a leader's early state](bug-a-simulated-run-fails-at-a-stale-leader.md)
 - [`upgrade` passes an edit whose small effects break nothing](bug-a-seen-difference-hides-a-larger-one.md)
 - [A rolling restart failed node-redis's writes](bug-restart-fails-node-redis-writes.md)
 - [A map with two nodes of one group can count it twice](bug-two-masters-count-a-group-twice.md)
