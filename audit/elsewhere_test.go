@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"instep/audit/known"
+	"golang.org/x/sys/unix"
 )
 
 // moveAway kills a host, whose next start is then as on another computer. The result kills it, and gives the first one's disk and memory back.
@@ -118,6 +119,63 @@ func TestAFirstComputerNeverCountsAgain(t *testing.T) {
 	}
 }
 
+// outliveWithTwo has host 0 confirm writes on a second computer, with only hosts 3 and 4. Those die, and its first computer comes back.
+func (r *trial) outliveWithTwo() {
+	comeBack := r.moveAway(0)
+	r.mend("a move")
+	r.net.split([]int{0, 3, 4}, []int{1, 2})
+	r.mustServe([]int{0, 3, 4})
+	comeBack()
+	r.kill(3, 4)
+	r.net.reset()
+	r.net.heal()
+	r.start(0)
+	r.awaitStatus("has since run on another computer")
+}
+
+func TestStatusAdvisesBesideAFirstComputer(t *testing.T) {
+	together(t)
+	r := newTrial(newCluster(t, "node", 1))
+	r.inflictAll([]fault{{"a first computer is back, and two others are dead", func(r *trial) {
+		r.outliveWithTwo()
+		r.awaitStatus("leave it as it is")
+		r.awaitStatus("start host 3, host 4, on an empty disk")
+		r.reboot(3, 4)
+		r.start(3, 4)
+		r.awaitStatus("reboot this one")
+		r.isolate(0) // so that its peers have last heard of the life that they refused
+		r.rebootCleanly(0)
+		r.awaitBoot(0)
+		if out, _ := r.instep("status"); strings.Contains(string(out), "another computer") {
+			t.Errorf("status still blames the computer: %s", out)
+		}
+	}}}, 1)
+	r.conclude()
+}
+
+// Here a disk counts after a reboot, however old it is.
+func TestTheAdviceForAFirstComputerLosesNoWrite(t *testing.T) {
+	together(t)
+	r := newTrial(newCluster(t, "node", 1))
+	r.end(syscall.SIGINT, r.all()...)
+	if out, err := r.instep("set", "old_disks=0"); err != nil {
+		t.Fatalf("set: %v: %s", err, out)
+	}
+	r.inflictAll([]fault{{"an operator does what status says", func(r *trial) {
+		r.outliveWithTwo()
+		if out, _ := r.instep("status"); strings.Contains(string(out), "reboot this one") {
+			r.rebootCleanly(0)
+			r.mustServe(r.h)
+			return
+		}
+		r.start(3, 4)
+		r.awaitStatus("or else stop host 0, delete")
+		r.end(syscall.SIGINT, 0)
+		r.wipe(0)
+	}}}, 1)
+	r.conclude()
+}
+
 // Two machines come up without their volumes, and are told to found the cluster. They confirm writes with only a third, and get their volumes back.
 func TestAFoundingThatFailsSpendsTheSeal(t *testing.T) {
 	together(t)
@@ -167,42 +225,89 @@ func TestAFirstComputerOfThreeNeverCountsAgain(t *testing.T) {
 	r.conclude()
 }
 
-// moveThenCutPower has a host serve on another computer, gives it its first one back, and cuts the power of all its peers.
-func (r *trial) moveThenCutPower() {
-	comeBack := r.moveAway(r.h[0])
-	r.mend("a move")
-	r.mustServe(r.h)
-	comeBack()
-	r.kill(r.h[1:]...)
-	r.reboot(r.h[1:]...)
-}
-
 // If the first computer were let in after the power cut, it could confirm writes that the second, which is sure too, lacks.
 func TestAFirstComputerStaysOutAfterAPowerCut(t *testing.T) {
 	together(t)
 	r := newTrial(newCluster(t, "node", 1))
 	r.inflictAll([]fault{{"all its peers lose power", func(r *trial) {
-		r.moveThenCutPower()
+		comeBack := r.moveAway(r.h[0])
+		r.mend("a move")
+		r.mustServe(r.h)
+		comeBack()
+		r.kill(r.h[1:]...)
+		r.reboot(r.h[1:]...)
 		r.barOldComputer(r.h[0], func() { r.startAndBoot(r.h...) })
 	}}}, 1)
 	r.conclude()
 }
 
+// The peers keep run/ on a drive that has no block free from before they meet the second computer until they lose power.
 func TestAFirstComputerStaysOutAfterAPowerCutOfFullDisks(t *testing.T) {
 	together(t)
+	d := newCachingDrive(t)
 	r := newTrial(newCluster(t, "node", 1))
-	var wrong error
-	r.inflictAll([]fault{{"no peer had room to note its lives", func(r *trial) {
-		r.moveThenCutPower()
-		notes, err := filepath.Glob(filepath.Join(r.dir, "run", "*.met"))
-		must(t, err)
-		for _, note := range notes {
-			must(t, os.Remove(note))
-		}
-		r.startAndBoot(r.h...)
-		if r.load.served(r.on(r.h), time.Minute) {
-			wrong = errors.New("the group serves with the first computer")
-		}
+	r.kill(r.all()...)
+	run := filepath.Join(r.dir, "run")
+	must(t, os.RemoveAll(run))
+	must(t, os.Mkdir(d.mount+"/run", 0o700))
+	must(t, os.Symlink(d.mount+"/run", run))
+	r.inflictAll([]fault{{"no peer has room for another file", func(r *trial) {
+		r.mustServe(r.h)
+		comeBack := r.moveAway(r.h[0])
+		r.isolate(r.h[0])
+		r.startAndBoot(r.h[0]) // A start replaces files, and so would free blocks for the peers.
+		r.awaitBoot(r.h[0])
+		d.pin("run/*.seal") // Hosts replace these as they run.
+		filler := d.fill()
+		r.mend("a move")
+		r.mustServe(r.h)
+		r.kill(r.h...)
+		d.requireFull()
+		d.cutPower()
+		r.reboot(r.h...)
+		must(t, os.Remove(filler))
+		comeBack()
+		r.barOldComputer(r.h[0], func() {
+			r.startAndBoot(r.h...)
+			if r.load.served(r.on(r.h), time.Minute) {
+				t.Error("the group serves with the first computer")
+			}
+		})
 	}}}, 1)
-	known.Issue(t, "peers-with-full-disks-forget-a-computer", wrong)
+	r.conclude()
+}
+
+// pin gives some files a second name, so that they keep their blocks if they are removed.
+func (d *cachingDrive) pin(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(d.mount, pattern))
+	must(d.t, err)
+	for i, path := range paths {
+		if err := os.Link(path, fmt.Sprint(d.mount, "/pin", i)); !os.IsNotExist(err) {
+			must(d.t, err)
+		}
+	}
+}
+
+// fill gives every free block to a file, and returns its name.
+func (d *cachingDrive) fill() string {
+	f, err := os.Create(d.mount + "/filler")
+	must(d.t, err)
+	must(d.t, unix.Syncfs(int(f.Fd()))) // The blocks of deleted files are free only then.
+	for size, more := int64(0), int64(1<<30); more >= volumeBlock; {
+		if err := unix.Fallocate(int(f.Fd()), 0, size, more); errors.Is(err, unix.ENOSPC) {
+			more /= 2
+		} else if !errors.Is(err, unix.EINTR) {
+			must(d.t, err)
+			size += more
+		}
+	}
+	must(d.t, errors.Join(unix.Syncfs(int(f.Fd())), f.Close()))
+	d.requireFull()
+	return f.Name()
+}
+
+func (d *cachingDrive) requireFull() {
+	if err := os.WriteFile(d.mount+"/probe", []byte{1}, 0o600); !errors.Is(err, unix.ENOSPC) {
+		d.t.Fatalf("a byte for the full drive gave %v", err)
+	}
 }

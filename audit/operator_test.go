@@ -173,14 +173,22 @@ func planMachines(t *testing.T, count int, design string, supervised bool, setti
 }
 
 func planWithTool(t *testing.T, tool string, count int, design string, supervised bool, settings ...string) *cluster {
+	return planInZones(t, tool, make([]string, count), design, supervised, settings...)
+}
+
+// planInZones takes the zone of each machine.
+func planInZones(t *testing.T, tool string, zones []string, design string, supervised bool, settings ...string) *cluster {
 	port := freePorts(t, 20)
 	c := recipe{tool: tool, groups: 2, password: fmt.Sprint("p", rand.Uint64())}.empty(t)
 	plan := fmt.Sprintf("groups = %d\nlayout = 'host'\nhosts = 1\nport = %d\npassword = %q\n", c.groups, port, c.access.password)
 	for _, line := range settings {
 		plan += line + "\n"
 	}
-	for i := range count {
+	for i, zone := range zones {
 		plan += fmt.Sprintf("[[machine]]\nname = 'm%d'\naddress = %q\n", i, machineAddress(i))
+		if zone != "" {
+			plan += fmt.Sprintf("zone = %q\n", zone)
+		}
 	}
 	machines := filepath.Join(t.TempDir(), "machines.toml")
 	must(t, os.WriteFile(machines, []byte(plan), 0o600))

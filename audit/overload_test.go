@@ -187,3 +187,27 @@ func mustHaveFollowed(t *testing.T, follow *job, fits func(verdict) bool) {
 		t.Errorf("verify --follow exited with %d: %s", v.code, v.text)
 	}
 }
+
+// outrun floods a group's first node, once that leads, until so much is written.
+func (r *trial) outrun(writers, depth, size int, mib int64) {
+	r.name = r.t.Name()
+	r.eventually(func() string {
+		if !r.status()[r.members(0)[0].ID].Serving {
+			return "the group's first node does not lead"
+		}
+		return ""
+	})
+	f := r.startFlood(writers, depth, size)
+	f.await(mib)
+	f.stop()
+}
+
+// Writers that keep 32 MiB in flight cause no election, though every flush takes 300 ms.
+func TestWritersOutrunTheDisks(t *testing.T) {
+	onlyLong(t)
+	r := newTrial(recipe{layout: "node", groups: 1, memoryMiB: 384, options: []string{"--retain", "64"}, direct: true}.create(t))
+	r.restartWith("INSTEP_FLUSH_DELAY=300ms")
+	r.outrun(8, 4, 1<<20, 128)
+	r.restartWith()
+	r.conclude()
+}

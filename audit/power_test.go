@@ -76,8 +76,8 @@ func (d *cachingDrive) cutPower() {
 	}
 	must(d.t, unix.IoctlSetPointerInt(int(outer.Fd()), shutdown, withoutFlush))
 	must(d.t, outer.Close())
-	// A loop device lets go of its file a moment after it is unmounted.
-	if !d.run(`umount fs
+	// A loop device lets go of its file a moment after it is unmounted. A child that is just starting has the audit's files open.
+	if !d.run(`for try in $(seq 600); do if umount fs; then break; fi; test $try != 600; sleep 0.1; done
 		for try in $(seq 600); do if umount outer; then break; fi; sleep 0.1; done
 		mount -o loop,noinit_itable memory/image outer
 		mount -o loop,noinit_itable outer/image fs`) {

@@ -144,6 +144,14 @@ func TestTrustOpensAGroupThatWaitsForReferees(t *testing.T) {
 	r.awaitNoLag()
 	r.shutDown(r.all()...)
 	r.trustSealed(0, 1, 2)
+	r.awaitStatus(`"waived"`)
+	r.start(3)
+	r.eventually(func() string {
+		if out, _ := r.instep("status"); strings.Contains(string(out), `"waived"`) {
+			return fmt.Sprintf("status still warns beside a fourth host: %s", out)
+		}
+		return ""
+	})
 	r.conclude()
 }
 
@@ -243,5 +251,7 @@ func (r *trial) trustSealed(hosts ...int) {
 	r.awaitStatus("instep trust")
 	if out, err := r.instep(args...); err != nil {
 		r.t.Fatalf("trust: %v: %s", err, out)
+	} else if !strings.Contains(string(out), "restore no snapshot") {
+		r.t.Errorf("trust does not warn of old seals: %s", out)
 	}
 }

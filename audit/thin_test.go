@@ -110,3 +110,15 @@ func TestThinLinks(t *testing.T) {
 	r.conclude()
 	r.mustVerify(findsNoFault)
 }
+
+// Writers that keep in flight what the followers' links carry in five seconds cause no election.
+func TestWritersOutrunTheLinks(t *testing.T) {
+	if onlyLong(t); !inOwnNetwork(t) {
+		return
+	}
+	r := newTrial(planCluster(t, design, true))
+	widen := narrow(t, slices.DeleteFunc(r.all(), func(h int) bool { return h == r.members(0)[0].Host })...)
+	r.outrun(8, 8, 100_000, 20)
+	widen()
+	r.conclude()
+}

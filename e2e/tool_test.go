@@ -51,8 +51,15 @@ func TestTheDemo(t *testing.T) {
 		Check  struct{ Result string }
 		Load   struct{ Result string }
 		Verify verdict
+
+		Transfers struct {
+			Crossed int `json:"between_groups"`
+		}
 	}
 	must(t, json.Unmarshal(out.Bytes(), &r))
+	if r.Transfers.Crossed == 0 {
+		t.Error("it showed no transfer between groups")
+	}
 	if r.Result != "pass" || r.Check.Result != "ok" || r.Load.Result != "pass" || r.Verify.Result != "pass" || r.Verify.Restarts == 0 {
 		t.Errorf("the result is %+v", r)
 	}

@@ -81,3 +81,10 @@ func TestTheCommandThatChaosPrintsRuns(t *testing.T) {
 	instep(t, 0, "down", "--dir", c.Dir)
 	instep(t, 0, strings.Fields(flags)...)
 }
+
+func TestTheShortestChaosHasAFault(t *testing.T) {
+	t.Parallel()
+	if r := up(t, design(t, "../designs/tickets")).use(0, "chaos", "--duration", "1ms", "--faults", "kill-group"); len(r.Rounds) == 0 {
+		t.Error("it passed without one")
+	}
+}

@@ -210,8 +210,10 @@ An entry is as of the time when it was written. [The manual](../docs/README.md) 
 - [Following real runs of random designs in the model](random-designs.md)
 - [Checking answers from outside](checking-answers.md)
 - [Checking transfers, ids and expiry from outside](auditing-payments.md)
+- [Judging transfers with the tool alone](judging-transfers.md)
 - [Testing backups of transfers](testing-backups-of-transfers.md)
 - [Checking a release from outside](release-checks.md)
+- [One more try at the fixes of 0.5.0](accepting-the-fixes.md)
 - [Tests that failed once](test-stability.md)
 - [Tests that had been eased, or never ran](eased-tests.md)
 - [Tests that failed by chance](chance-failures.md)

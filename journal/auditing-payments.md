@@ -68,3 +68,23 @@ So the other short tests and the long ones each got a command of their own, and 
 
 The eleven that were cut off were then run on `81345204`, by a model that had written some of the code, at a load average of 28 to 69. That checked 3,409,400 more answers. Nine held, with their timing.
 66 and 67 are broken, by [a false failure of `verify`](bugs/a-removed-machines-letter-is-called-unsent.md). So of 95 promises, 84 are held, 4 broken and 7 not judged.
+
+## The promises after the last fixes for 0.5.0
+
+A model that wrote none of the code ran `scripts/promises` on `28137286`, with 32 cores, Valkey and all three client libraries. Every named test ran once, and no failure was run again.
+One command took 21 minutes for 93 promises. Promises 78 and 79 each had their own, of 5 and 7 minutes. The machine was shared, at a load average of up to 272, and of about 200 during the tests of timing.
+
+The tests that reached their end checked 6,182,361 answers. The script counts 254,880 more, from the two tests that failed before they judged theirs.
+
+| Result | Count | Promises |
+| --- | --- | --- |
+| Held | 88 | All but those below |
+| Broken | 5 | 39, 46, 60, 66 and 67 |
+| Not judged: no test | 2 | 84 and 94 |
+
+| Broken | What happened |
+| --- | --- |
+| 39 | As is [known](bugs/ioredis-waits-for-a-paused-leader.md), ioredis found a paused leader's successor after 1.5 s. redis-py took at most 0.4 s. So did node-redis, which is tried only with kills. |
+| 46 | As is [known](bugs/two-old-seals-undo-a-trust.md), an acknowledged write was lost. |
+| 60 | New: a wiped follower [had not caught up over 10 Mbit/s after a minute](bugs/a-wiped-follower-is-slow-on-a-thin-link.md). That was the second of the test's six faults, and its answers were not judged. |
+| 66, 67 | Two resizes ended, each after its first run was killed. Then the test [took a group's majority](bugs/the-audit-of-resize-can-take-a-majority.md): with one machine dead, it cut the power of a third 0.2 s before a second had booted. `resize` rightly refused. So the answers and the removal of a dead machine were not judged. |

@@ -78,7 +78,7 @@ If `verify` finds a violation of the cluster's own design that the checker has m
 A keeper that has all of a group's streams gets each large message only once, and without what its sender had just read.
 
 If the checker holds no node of those groups, and is not in the host's zone, the other keeper's stream is *lazy*: it leaves every 20 ms, which halves checking's packets.
-It turns eager when the checker stops acknowledging. If the host falls silent, that keeper fetches the rest from the checker.
+It turns eager when the checker stops acknowledging, or the host holds the checker's stream back. If the host falls silent, that keeper fetches the rest from the checker.
 
 A host never waits for a checker, and its streams give way to all other traffic on a link that is full. A stream then falls behind, and catches up later.
 Once that is by 8 MiB, `instep_copy_live` is 0. A machine that is lost meanwhile can leave a gap.
@@ -170,12 +170,12 @@ The search is bounded, and `--effort 10` makes it ten times as long. A check tha
 An old step that keeps a history, as `ghost := F(ghost, ...)`, calls the new design's `F`, unless a migration has a `forward` or a `back`.
 A new property about a new volatile variable must hold once all nodes are new.
 
-Every check must give a mixed model, or the result is `incomplete`. A design that cannot be [checked with faults](../docs/resources.md) has none. [Plain processes](../docs/mailboxes.md) have one only for a full stop,
+A check is left out if it has no process, and reads no module that declares the nodes. Every other must give a mixed model, and there must be one, or the result is `incomplete`. A design that cannot be [checked with faults](../docs/resources.md) has none. [Plain processes](../docs/mailboxes.md) have one only for a full stop,
 if they are `durable`, and keep their globals, their initial values and each mailbox's `kind`, `to` and `forget`, with no migration. A design without a model needs `--stop` if it stores nothing, and otherwise `--unchecked`.
 
 The check does not see liveness, deadlock, or a fault that needs a longer run than the model's. A property that cannot be evaluated on what old nodes leave is `incomplete`.
 So is a rolling change of a design that release 262fd4c or an earlier one built: bring this release first, with the design unchanged.
-Old nodes get no request that only the new version's commands make.
+Old nodes get no request that only the new version's commands make. That is told by a literal, or by an integer of a new command that no old one can put in that field, even with its range widened to 0.
 
 - An id holds in both directions. It lapses when either version's code there changes, or a deployed constant that this code uses.
 - A waiver holds only while all its ids do, since one edit may make up for another.

@@ -23,6 +23,70 @@ A command's time counts from the tick before the last, so one that waited in a s
 The first design had two lanes to a group, the second for large values. With 24 connections, the median read then took 2.1 ms against 0.4 ms directly (one run, on a busy machine): on a shared connection, it waited for other clients' flushes.
 A client's lone read now has a third lane. Its gain was not measured by itself. Lanes go to nodes' addresses, since at a host's a stalled group delays the others' replies.
 
+## A share of a lane
+
+**This was built and then reverted,** for the reasons [below](#why-shares-were-reverted). Its code is at 8f885abb, and with a tester's repairs at 1b036a5e.
+
+Lanes are chosen by the sizes of earlier replies, and [one wrong guess times out other clients](bugs/large-reads-time-out-the-proxys-other-clients.md).
+
+| Option | Verdict |
+| --- | --- |
+| Leave a clogged link to its reader, and resend the others' requests. | Not built. Their numbers would skip the reader's writes, and a read with a write behind it cannot be resent. |
+| Bound each client's reads on a link, and no more. | Not built. At 32 for each pace of 5 ms, a pipeline of 16,384 would time out. |
+| **That bound, and a private lane for a client that wants more.** | Each read counts as 1 MiB for each argument, up to the store's 16 for a reply. A share is 32. A group lends 32 private lanes, and further clients make do with their shares. |
+
+A client now has a route to each group, so a change of lane waits only for that group. Earlier sizes still keep known large values out of the quick lanes and slow their reader, but the share does not depend on them.
+The bound is for one client: many that each surprise the proxy with a full share still add up.
+
+Private lanes needed three more rules.
+
+- The whole group waits for the `SETTLE` of a write that was given up, and that was behind the large replies too. It now also goes on a short connection, if the link is bringing other replies.
+- A private link whose requests have all been given up is closed, so that its node stops reading for nobody.
+- Each link buffers a whole reply. With 30 readers of 16 MB replies, the live heap went from 66 MB to 550. Taking such replies in turn left it at 552, since a connection keeps its buffer.
+  Now four links have the turn, and each is closed after it: 212 MB, and 268 if the readers read nothing (184 before). Four such readers can so time out a fifth.
+
+On a real cluster of 3 groups of 3, one client sent 254 `MGET`s of 16 MB between two writes, while another read and incremented a counter for 4 s. In three runs before, that one got 6 to 9 errors, and waited up to 1,478 to 1,495 ms.
+In three after, it got none, and waited up to 50 to 59 ms. With 30 such readers it got none, and waited up to 104 to 315 ms. Most of a reader's own 4 GB time out, as before.
+
+Small commands were measured on that cluster with `instep load`, old and new in turn, six runs of 4 s each. All shared four cores of a machine with a load average of 40 to 70, so only the last row shows a difference.
+
+| Connections and depth | Thousands a second, before; after | The proxy's µs for each | The servers' µs |
+| --- | --- | --- | --- |
+| 200 of 1 | 23-37; 26-36 | 16.8-27.4; 16.5-23.9 | 25-51; 25-41 |
+| 32 of 16 (three runs) | 70-122; 80-106 | 4.7-6.7; 5.6-6.4 | 13.3-18.5; 15.7-17.6 |
+| 32 of 64 | 181-239; 206-252 | 2.3-3.0; 2.3-2.8 | 5.0-6.3; 4.5-5.4 |
+| 32 of 256 | 327-520; 292-374 | 1.4-1.8; 2.0-2.4 | 2.3-3.4; 3.6-4.4 |
+
+That is the price: pipelines a little deeper than a share are no longer merged, and lose about a quarter of their rate. In two runs each, 200 connections of 256 went from 503-519 thousand to 350-388, and 64 of 4,096 from 512-537 to 665-698.
+A larger share would move that price to deeper pipelines, but 32 MiB already take 0.27 s at 1 Gbit/s.
+
+### Why shares were reverted
+
+A tester ran three proxies in turn on one cluster, on four cores of a busy machine. Clients sent 30% writes, and checked each reply against their keys' histories.
+No answer was wrong, also with leaders killed and paused, all hosts paused, sessions evicted, clients that reset their connections, and TLS. But pipelines of small values, which had been served, now timed out.
+
+Runs took 3 or 4 s. The table gives the errors in each run, unless it has a unit.
+
+| Load | Without shares | With them | With the repairs |
+| --- | --- | --- | --- |
+| One group, 40 clients that keep 4,000 commands under way | 0 | 25,095 | 0 |
+| One group, 64 clients that keep 200 under way, reading 16 keys at a time | 0, 0 | 703, 0 | 0 |
+| 12 clients that read 20 replies of 3 MB, median pipeline | 193-252 ms | 1,052-1,232 ms | 245 ms |
+| 24 groups with TLS, one client with pipelines of 10,000, median of each of five runs | 38-48 ms | 111-130 ms | 112-137 ms |
+| The same, with the hosts stopped for 90 ms in each 100 | 0, 0 | 21,049, 0 | 19,679, 4,406 |
+| 24 groups, 40 clients with pipelines of 2,000, medians of four runs | 146-157 ms | 179-215 ms | 226-325 ms |
+| 24 groups, 40 clients with pipelines of 200, reading 16 keys at a time, worst of five runs | 0 | 0 | 2,849 |
+| The proxy's open files after those | 145 | 894 | up to 960 |
+
+The repairs were these. The first two rows had an earlier rule for joining, under which many clients chose one lane.
+
+- A client that never pauses kept its private lane for good, and those without one starved on their shares. One that had fallen behind a private lane now joined it.
+- Each huge reply cost a new connection. Replies that were known to be huge now stayed in the heavy lane, and a link with the turn took no more requests.
+- Idle links stayed open, even to a former leader. They now followed the leader, and closed after 10 s. That timer is the likely cause of the worse rows, since each burst then opens hundreds of connections again.
+
+One cause is in the design. A pipeline leaves in order, so a used-up share of any one group holds back the commands for all the others. Over many groups it takes more round trips, and when those are slow it runs out of time.
+That harms a common load to help a rare one, which has a way around. Another attempt needs a queue for each client and group, and must be measured on many groups.
+
 ## Processor time
 
 The guess was that merging connections would halve the servers' cost. It did not: at a moderate rate that cost is mostly rounds of replication, and a proxy that forwards at once starts nearly as many.

@@ -102,7 +102,14 @@ The rolling check was refused after 2 min 35 s. The tool then searched again for
 | `lowered.cfg` | The false violation |
 | 4 with modules that 0.4.0 lacks | None can be made. |
 
-The way back was not searched. The changelog goes on advising `--unchecked`.
+**After [the fixes](bugs/the-checked-upgrade-from-0-4-0-is-refused.md),** each of these ran once, on 12 cores of a busy machine.
+
+| Run | Outcome |
+| --- | --- |
+| The checked upgrade of one group of five, with one writer | Exit code 0 after 252 searches, in 7 min 4 s and 47 min 39 s of processor time. All 2,090 acknowledged keys were read back, and `verify` passed. |
+| Its check with `--effort 3`, and that of a full stop | Both passed. In three checks, other scales broke `SessionsFollowTheLog`. That came from [a constant of the model](bugs/one-property-hid-the-others-in-an-upgrade.md), and cut those searches short. |
+| The check of the way back | [Refused](bugs/the-way-back-to-0-4-0-is-refused.md) |
+| `--reverse --unchecked` | Done on a fresh store. After one `EXPIRE`, the first host refused, since 0.4.0 has no place for `now`. No key was lost. |
 
 ## The testers' 146 cases, before 0.5.0
 

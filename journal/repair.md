@@ -30,7 +30,7 @@ It also let the blank node start whenever the fence held. The test of rival repa
 - Two machines of one group that die together are not repaired, since the fence needs both removed at once. That pages.
 - If the repairer dies after its change, the nodes arrive by themselves, but `status` says that a resize is not finished until someone runs `resize`.
 - The repaired machine is forgotten, though it may only have been off. To keep it as a spare would leave a dead machine that a change of level or of authority waits for.
-- A repair cannot be called off. A machine that returns in time [keeps its copy](bugs/repair-strands-a-last-copy.md), but only an operator can bring that back.
+- A repair cannot be called off. A machine that returns in time [keeps its copy](bugs/repair-strands-a-last-copy.md), which an operator can give to the new host with `reclaim`.
 - Rival rosters, which need a partial partition, must be settled by hand. No test makes them.
 
 ## Figures

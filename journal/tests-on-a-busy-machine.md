@@ -51,7 +51,7 @@ In six more runs, 13 of 822 did. Over half named one account twice, and most oth
 A run already ended with each write after each write, on a new key. That left out writes with an id. They now follow each plain write too, and a second key is the tag's other one.
 Three runs then had 12, 13 and 13 transfers that succeeded. The test was not changed, and this fix was not part of the review above.
 
-**What remains.** Those pairs come after the faults. During them, about one random transfer in 60 succeeds, and always within one slot. So `chaos` and `judge` say little about transfers: the audit and `load --transfers` do that work.
+**What remains.** Those pairs come after the faults. During them, about one random transfer in 60 succeeds, and always within one slot. So `chaos` and `judge` say little about transfers: the audit and `load --transfers` do that work. Both later got [`--transfers`](judging-transfers.md).
 
 **Read by a model that did not write it: no check is eased.** The shared id is safe, since an id belongs to its key. Forms that wrap a write still get no pair, and the bank's paired `TRANSFER` now stays in one slot, so only its random ones cross groups.
 

@@ -19,6 +19,7 @@ A credit waits for nothing, so there is no deadlock, and the payee is never lock
 so a debit outside that range is decided at once. One inside it is queued, and tried again after each settle.
 
 A locked key's expiry moves into its lock, and comes back at the end. Otherwise a settle could find no balance to take from.
+A settle counts only if it matches [a voucher](bugs/a-forgotten-settle-counts-for-another-transfer.md). All but the last section is from before vouchers.
 
 ## Where requests wait
 
@@ -67,3 +68,19 @@ The likely cause is that a request which may be deferred keeps its batch from be
 A transfer takes about 45 µs of each replica, by a profile on a busy machine. No part stands out: 18% is the table rebuilding pages as locks and parcels are dropped, 20% is allocation, and 28% is the design's own steps.
 It runs three commands and makes four edits of rows, each of which packs and unpacks its strings. A sixth of the rate of `SET`s would need locks and slips that stay decoded, and one settle for a letter's credits. Neither was tried.
 Checkpoints go by bytes of log, so replay is dear too: 48 MB of transfers took 18 s of CPU.
+
+## Vouchers
+
+Release 77c29e51 and the store with vouchers ran in turn: three groups of three on three hosts, 10,000 Zipf accounts, an id on each transfer, and six pipelines of 256 for 6 s, with recording on and checking off.
+The data was in memory, and the machine had a load of about 180 on 32 cores, so the ratio says more than the figures. Every balance was right.
+
+| CPU for a transfer, µs of each replica | First run | Second | Third |
+| --- | --- | --- | --- |
+| 77c29e51 | 49 | 51 | 54 |
+| With vouchers | 62 | 60 | 62 |
+
+That is 21% more at the median. It was not profiled.
+
+Backups were taken with credits and settles under way, among 12 accounts, with repeated transfers without ids and with ids of one second. One with vouchers was restored into one, two and three groups, and into 77c29e51. One of 77c29e51 was restored into three groups with vouchers.
+Each time the sum was right, and no payer stayed locked. Vouchers were left over only at level 48: all 12 of that backup, and 13 after five reversals under load.
+Those reversals found [a wrong reply](bugs/a-reversal-swaps-the-replies-of-transfers.md).

@@ -14,6 +14,7 @@ import (
 type chaosCmd struct {
 	Dir string `path:"" required:"" placeholder:"D" help:"The folder of a running cluster. Its hosts' disks will be wiped and damaged, a minority at a time."`
 	targetFlag
+	transfersFlag
 	Duration time.Duration `default:"1m" help:"How long to go on starting faults."`
 	Faults   []string      `placeholder:"NAME" help:"Of kill, stop, pause, reboot, wipe, restore, flip, isolate, mute, deafen, fray, kill-group and reboot-group (default: those that the design's checks allow)."`
 	Seed     uint64        `placeholder:"N" help:"The seed of the faults and commands (default: a fresh one)."`
@@ -31,7 +32,8 @@ func (c *chaosCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	report, err := chaos.Run(ctx, chaos.Options{Target: target, Duration: c.Duration, Faults: c.Faults, Seed: freshSeed(c.Seed), Clients: c.Clients,
-		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: c.LoadKeys, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
+		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: c.LoadKeys, Timeout: c.Timeout, Recovery: c.Recovery,
+		Transfers: c.Transfers, Progress: out.Progress})
 	if err != nil {
 		return err
 	}

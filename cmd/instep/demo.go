@@ -33,10 +33,11 @@ const (
 
 // demoResult is what each stage found.
 type demoResult struct {
-	Result string         `json:"result"`
-	Check  *check.Report  `json:"check"`
-	Load   *load.Report   `json:"load"`
-	Verify *verify.Result `json:"verify"`
+	Result    string             `json:"result"`
+	Check     *check.Report      `json:"check"`
+	Transfers *load.LedgerReport `json:"transfers"`
+	Load      *load.Report       `json:"load"`
+	Verify    *verify.Result     `json:"verify"`
 }
 
 func (r demoResult) String() string { return "demo: " + r.Result }
@@ -73,6 +74,15 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	}
 	out.Progress("%v", f.Status(ctx))
 
+	out.Progress("\n== Move money between the groups, and judge each reply")
+	r.Transfers, err = moveMoney(ctx, f)
+	if err != nil {
+		return err
+	}
+	for _, line := range slices.Concat([]string{r.Transfers.String()}, r.Transfers.Wrong, r.Transfers.Unjudged) {
+		out.Progress("%s", line)
+	}
+
 	out.Progress("\n== Offer %d requests a second, and kill a leader meanwhile", demoRate)
 	r.Load, err = loadThroughKill(ctx, f, out)
 	if err != nil {
@@ -91,8 +101,10 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	out.Progress("%v\n", r.Verify)
 
 	r.Result = r.Load.Result
-	if r.Verify.Result == verify.Fail {
+	if r.Verify.Result == verify.Fail || len(r.Transfers.Wrong) > 0 {
 		r.Result = "fail"
+	} else if len(r.Transfers.Unjudged) > 0 && r.Result == "pass" {
+		r.Result = "incomplete"
 	} else if r.Verify.Result == verify.Gaps && r.Result == "pass" {
 		r.Result = "incomplete"
 		out.Progress("Hosts delete their recording early when the disk is nearly full. Set TMPDIR to a disk with more room.")
@@ -135,6 +147,16 @@ func unpackStore(dir string) (*project.Project, error) {
 		return nil, err
 	}
 	return project.Open(dir)
+}
+
+func moveMoney(ctx context.Context, f *cluster.Folder) (*load.LedgerReport, error) {
+	g, err := load.NewForLedgers(ctx, f.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return g.RunLedgers(ctx, load.Ledgers{Rate: 1000, Seed: 1, Each: 50, Patience: 5 * time.Second}), nil
 }
 
 func loadThroughKill(ctx context.Context, f *cluster.Folder, out *Output) (*load.Report, error) {

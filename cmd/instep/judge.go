@@ -11,9 +11,15 @@ import (
 // judgeKeys is how many keys the load that times the gaps has in each group, on average.
 const judgeKeys = 200
 
+// transfersFlag is what judge and chaos share.
+type transfersFlag struct {
+	Transfers bool `help:"Also move money between groups with FCALL transfer, and judge each reply and balance. These clients have the same --rate again."`
+}
+
 type judgeCmd struct {
 	folderFlag
 	targetFlag
+	transfersFlag
 	Duration time.Duration `default:"1m" help:"How long to use the cluster."`
 	Seed     uint64        `placeholder:"N" help:"The seed of the commands (default: a fresh one)."`
 	Clients  int           `default:"4" help:"Clients of each group, whose history is judged."`
@@ -29,7 +35,8 @@ func (c *judgeCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	j, err := chaos.Judge(ctx, chaos.Options{Target: target, Duration: c.Duration, Seed: freshSeed(c.Seed), Clients: c.Clients,
-		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: judgeKeys * target.Groups, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
+		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: judgeKeys * target.Groups, Timeout: c.Timeout, Recovery: c.Recovery,
+		Transfers: c.Transfers, Progress: out.Progress})
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ type commands struct {
 	Replace replaceCmd `cmd:"" group:"Clusters" help:"Give a machine's share to a new one at another address, and fence the old."`
 	Rotate  rotateCmd  `cmd:"" group:"Clusters" help:"Change a running cluster's password or certificates."`
 	Trust   trustCmd   `cmd:"" group:"Clusters" help:"Let unsure nodes count, in a group that cannot gather all its nodes."`
+	Reclaim reclaimCmd `cmd:"" group:"Clusters" help:"Start a host that is being rebuilt on the copy that its removed machine has kept."`
 	Retire  retireCmd  `cmd:"" group:"Clusters" help:"Keep a stopped folder from starting again, before it is copied to another disk."`
 	Adopt   adoptCmd   `cmd:"" group:"Clusters" help:"Let one copy of a retired folder start."`
 

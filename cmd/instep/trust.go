@@ -22,10 +22,15 @@ type trustCmd struct {
 }
 
 func (c *trustCmd) Run(ctx context.Context, out *Output) error {
+	f, err := cluster.OpenCurrent(ctx, c.Dir)
+	if err == nil {
+		for _, line := range f.CopiesLeftOut(ctx, c.Nodes) {
+			out.Progress("warning: %s", line)
+		}
+	}
 	if !c.AcceptLoss {
 		return errors.New("a trusted node counts towards a majority as it is, so acknowledged writes that its disk lacks may be lost; confirm with --accept-loss")
 	}
-	f, err := cluster.OpenCurrent(ctx, c.Dir)
 	var doubts func() []backup.Doubt
 	if err == nil {
 		doubts, err = c.watchMail(ctx, f, out)
@@ -38,7 +43,7 @@ func (c *trustCmd) Run(ctx context.Context, out *Output) error {
 	} else if err != nil {
 		return out.clusterError(err)
 	}
-	return c.reportTrust(doubts(), out)
+	return c.reportTrust(doubts(), f.Status(ctx).Caution(), out)
 }
 
 // routesTimeout is how long a group has to say what it has sent and run.
@@ -69,16 +74,19 @@ func (c *trustCmd) watchMail(ctx context.Context, f *cluster.Folder, out *Output
 }
 
 // reportTrust gives exit code 3 if anything is in doubt.
-func (c *trustCmd) reportTrust(doubts []backup.Doubt, out *Output) error {
+func (c *trustCmd) reportTrust(doubts []backup.Doubt, caution string, out *Output) error {
+	if caution != "" {
+		caution = "\nCaution: " + caution + "."
+	}
 	text := fmt.Sprintf("Trusted %s.", diag.Count(len(c.Nodes), "node"))
 	if len(doubts) == 0 {
-		return out.Result(notice{"trusted", text})
+		return out.Result(notice{"trusted", text + caution})
 	}
 	text += " Some messages between groups are in doubt, so reconcile those groups' data:"
 	for _, d := range doubts {
 		text += "\n    " + d.String()
 	}
-	return errors.Join(out.Result(inDoubt{notice{"incomplete", text}, doubts}), Incomplete)
+	return errors.Join(out.Result(inDoubt{notice{"incomplete", text + caution}, doubts}), Incomplete)
 }
 
 type inDoubt struct {

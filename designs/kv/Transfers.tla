@@ -46,6 +46,26 @@ LOCAL NoCounter == "ERR value is not an integer or out of range"
 
 LOCAL Balance(s, key) == IF key \in DOMAIN s.strings THEN s.strings[key] ELSE "0"
 
+(********************************* Vouchers **********************************)
+
+(* `trust` can make a group forget a transfer whose settle is still to come, or send a settle twice. So the payer's *)
+(* group keeps a voucher for each credit under way, which is the digest of its slip, and a settle must match one.   *)
+(* Such a slip's token ends in the group's incarnation. The others were begun or sent while it kept no vouchers.    *)
+Vouchers == INSTANCE Table WITH Name <- "v", Key <- STRING \X STRING, Row <- Int
+LOCAL Mail == INSTANCE Parcels
+
+(* After a reversal, a vouched settle answers nobody. The time keeps its client from getting a later transfer's reply. *)
+LOCAL DatedToken(s, key, hold) == Pack(<<key, PackInt(hold.serial), PackInt(s.now)>>)
+
+LOCAL MayBeVouched(slip) == Len(Unpack(Token(slip))) = 3
+LOCAL IsVouched(slip) == Len(Unpack(Token(slip))) = 4
+LOCAL VoucherKey(slip) == LET parts == Unpack(Token(slip)) IN <<parts[1], parts[2]>>
+LOCAL WithToken(slip, parts) == Append(SubSeq(slip, 1, 5), Pack(parts))
+
+LOCAL SendVouched(s, from, slip) ==
+    LET sent == WithToken(slip, Append(Unpack(Token(slip)), Mail!Office(s.rows).incarnation))
+    IN <<Vouchers!Put(VoucherKey(slip), Fingerprint(Pack(sent))), Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(sent, from)))>>
+
 (********************************* The payee *********************************)
 
 (* Its group may not have read a clock for a while, so the payer's time counts too. *)
@@ -85,14 +105,16 @@ LOCAL Attempt(s, from, slip, hold) ==
                 IF hold.queued >= MostQueued THEN Ends(Fails(InDoubt))
                 ELSE Awaits([hold EXCEPT !.queued = @ + 1], Debits!Put(<<from, hold.queued + 1>>, slip))
          [] ClusterSlot(Payee(slip)) # ClusterSlot(from) ->
-                Awaits([hold EXCEPT !.reserved = @ + Amount(slip)], Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(slip, from))))
+                IF Since(s, "vouchers") /\ MayBeVouched(slip)
+                THEN Does(Pending(Token(slip)), Keep(from, [hold EXCEPT !.reserved = @ + Amount(slip)]) \o SendVouched(s, from, slip))
+                ELSE Awaits([hold EXCEPT !.reserved = @ + Amount(slip)], Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(slip, from))))
          [] OTHER -> LET did == Deposit(s, slip)
                      IN Ends(IF did.reply = Ok THEN Does(Ok, Append(did.effects, Withdraw(s, from, slip))) ELSE did)
 
 (* While the transfer is under way, its id lasts for ever, and makes a repeat wait for the same reply. *)
 LOCAL Begin(s, c) ==
     LET hold == HoldOn(s, c.key)
-        slip == c.args \o <<PackInt(s.now), Pack(<<c.key, PackInt(hold.serial)>>)>>
+        slip == c.args \o <<PackInt(s.now), IF Since(s, "vouchers") THEN DatedToken(s, c.key, hold) ELSE Pack(<<c.key, PackInt(hold.serial)>>)>>
         did == Attempt(s, c.key, slip, [hold EXCEPT !.open = @ + 1, !.serial = @ + 1])
     IN CASE c.key = Payee(c.args)            -> Fails("ERR the two accounts are the same")
          [] ~IsFirstAttempt(s, c)            -> Does(Repeated(s, c), <<>>)
@@ -109,9 +131,18 @@ LOCAL Settle(s, from, slip, refusal) ==
 (* A message's own reply goes to nobody. *)
 LOCAL Answered(slip, did) == Does(Ok, IF IsPending(did.reply) THEN did.effects ELSE Append(did.effects, Resolve(Token(slip), did.reply)))
 
+LOCAL Redeem(s, from, sent, refusal) ==
+    LET key == VoucherKey(sent)
+        slip == IF IsVouched(sent) THEN WithToken(sent, SubSeq(Unpack(Token(sent)), 1, 3)) ELSE sent
+        settled == Answered(slip, Settle(s, from, slip, refusal))
+    IN CASE ~IsVouched(sent) -> settled
+         [] Vouchers!Has(s, key) /\ Vouchers!Get(s, key) = Fingerprint(Pack(sent)) -> Does(Ok, Append(settled.effects, Vouchers!Drop(key)))
+         [] OTHER            -> Does(Ok, <<>>)
+
 TransferStep(s, c) ==
     CASE c.op = "transfer"        -> Begin(s, c)
       [] c.op = "transfer.credit" -> Credit(s, SlipOf(c), c.args[7])
-      [] c.op = "transfer.settle" -> Answered(c.args, Settle(s, c.key, SlipOf(c), c.args[7]))
+      [] c.op = "transfer.settle" -> IF Since(s, "vouchers") THEN Redeem(s, c.key, SlipOf(c), c.args[7])
+                                     ELSE Answered(c.args, Settle(s, c.key, SlipOf(c), c.args[7]))
       [] c.op = "transfer.retry"  -> Answered(c.args, Attempt(s, c.key, c.args, HoldOn(s, c.key)))
 =============================================================================

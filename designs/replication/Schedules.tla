@@ -2,11 +2,11 @@
 (* The choices for the .cfg files that depend on the state, and the goals.   *)
 EXTENDS Judging
 
-CONSTANTS Shortages, Leaders
+CONSTANTS Shortages, Leaders, ShareEra(_, _, _)
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer, reserveGauge,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
           term, log, baseTerm, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, savedRows, addedRows, resting, level,
-          ordered, lineage, draining, holding, laggards, relayed, skips, sessions, riders, parked, deferred
+          ordered, lineage, draining, holding, laggards, relayed, skips, sessions, riders, parked, deferred, rows, table, now
 
 Stormy == weather.lull = 0
 Unparted(from, to) == (from \in apart) = (to \in apart)
@@ -73,6 +73,15 @@ AfterEachFault(i) == i <= FaultsSoFar /\ \E n \in Node : ~sure[n]
 (* Disks are lost however few copies are left, and the operator trusts what remains. An older version does not bear that. *)
 RecklessFaults(n) == Stormy /\ ~InMixedModel /\ 3 * FaultsSoFar < Len(chosen) /\ n \notin apart /\ apart # {}
 WhileUnsure(i) == ~InMixedModel /\ i <= 3 * FaultsSoFar /\ \E n \in Node : ~sure[n]
+
+(* A node of 0.4.0 keeps no row for the incarnation that `trust` gives. It gains that with a join entry after its upgrade, *)
+(* at the latest with the one that raises the level. So this is TablesAgree, but for that one row of such a node.          *)
+MissedItsOffice(n) == InMixedModel /\ ordered # <<>> /\ applied[n] > 0 /\ level[n] < SessionLevel /\ OfficePlace \notin DOMAIN rows[n]
+TablesAgreeAfterTrust ==
+    \A a, b \in Node : (a < b /\ applied[a] = applied[b] /\ applied[a] >= 0 /\ ShareEra(a, b, applied)) =>
+        LET excused == IF MissedItsOffice(a) \/ MissedItsOffice(b) THEN {OfficePlace} ELSE {}
+            Compared(n) == <<table[n], RemoveAll(rows[n], excused), now[n], LogLast(ids[n])>>
+        IN Compared(a) = Compared(b)
 
 (*********************************** Lulls ***********************************)
 

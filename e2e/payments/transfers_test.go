@@ -1,18 +1,12 @@
 package payments_test
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
-
-	"instep/internal/ops/cluster"
-	"instep/internal/selftest/known"
 )
 
 // Of three groups, the keys b, c and a are in the first, the second and the third. Of two, b is in the first and a in the second.
@@ -119,38 +113,6 @@ func TestAGroupThatIsDownHoldsUpOnlyItsPayers(t *testing.T) {
 		FCALL outcome 1 b stranded -> OK
 		FCALL outcome 1 b doubtful -> NOFUNDS...`)
 	s.verify()
-}
-
-func TestAPayerIsFreeAgainAfterTrust(t *testing.T) {
-	t.Parallel()
-	s := up(t, 2, "--layout", "node")
-	s.strand(1)
-	s.killGroup(0)
-	for _, n := range s.Group(0) {
-		must(t, os.CopyFS(s.DataDir(n.Host)+".old", os.DirFS(s.DataDir(n.Host))))
-	}
-	s.startGroup(0)
-	s.startGroup(1)
-	// The later transfer's receipt confirms the earlier settle too.
-	s.expect(`
-		GET b -> 40
-		FCALL transfer 1 a back 600 b 1 -> OK`)
-	s.killGroup(0)
-	for _, n := range s.Group(0) {
-		must(t, os.RemoveAll(s.DataDir(n.Host)), os.Rename(s.DataDir(n.Host)+".old", s.DataDir(n.Host)))
-	}
-	s.start(0)
-	s.start(1)
-	eventually(t, "the group was trusted", func() bool {
-		_ = exec.Command(tool, "trust", "0", "1", "--accept-loss", "--dir", s.Dir).Run() // its exit code tells of the lost messages
-		return slices.ContainsFunc(s.nodes(), func(n cluster.Node) bool { return n.Group == 0 && n.Serving })
-	})
-	s.expect("FCALL transfer 1 a again 600 {b}other 1 -> OK")
-	var wrong error
-	if got := s.bare(0, "GET b"); strings.HasPrefix(got, "TRYAGAIN") {
-		wrong = errors.New(got)
-	}
-	known.Issue(t, "trust-can-leave-a-payer-locked", wrong)
 }
 
 func TestALoadOfTransfersChecksEveryBalance(t *testing.T) {

@@ -102,6 +102,17 @@ func TestAMachineOnAnOldDiskTakesTheSettingsAgain(t *testing.T) {
 	f.requireSaid(f.instep("set", "old_disks=1").ends(0), "Restarted 0 processes")
 }
 
+func TestSetLeavesWordFromAFolderWithOnlyTheClusterFile(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, loneGroup)
+	f.must(os.Mkdir(f.dir("laptop"), 0o700))
+	f.spawn("cp", f.dir("tool/cluster.toml"), f.dir("laptop")).ends(0)
+	f.spawn(tool, "set", "strict_writes=true", "--dir", f.dir("laptop")).ends(0)
+	if word := f.open("m2").Wanted(); word["strict_writes"].Value != "true" {
+		t.Errorf("a machine on an old disk would find only %v", word)
+	}
+}
+
 func TestSetNamesDeadMachinesThoughNoOtherCanRestart(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, "groups = 1\nreplicas = 3\nno_check = true\nno_copy = true")

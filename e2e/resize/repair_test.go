@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -99,55 +98,4 @@ func TestRivalRepairsMakeOneBlankNodeWhichOpensNoGroup(t *testing.T) {
 	if hosts := f.open("m4").Hosts; len(hosts) != heir+1 {
 		t.Error(hosts)
 	}
-}
-
-func TestTheLastCopyCanBeTakenFromARepairedMachine(t *testing.T) {
-	t.Parallel()
-	t.Run("before the new node has booted", func(t *testing.T) { takeLastCopy(t, false) })
-	t.Run("after that", func(t *testing.T) { takeLastCopy(t, true) })
-}
-
-func takeLastCopy(t *testing.T, hasBooted bool) {
-	t.Parallel()
-	const keys, heir = 100, 4
-	f := found(t, "kv", 3, loneGroup+"\nretain_mib = 64")
-	valueOf := func(key int) string { return fmt.Sprint(key, strings.Repeat("x", 1000000)) }
-	for key := range keys { // more than the log keeps
-		f.ask("set", key, valueOf(key))
-	}
-	f.strand()
-	f.eventually("m1 has heard of the repair", func() bool { return len(f.open("m1").NodesOf("m1")) == 0 })
-	for range 2 {
-		f.cutPower("m1")
-		f.start("m1")
-		f.eventually("m1 runs without its node", func() bool {
-			return slices.ContainsFunc(f.status().Recordings, func(r cluster.Recording) bool { return r.Host == 0 })
-		})
-	}
-
-	kept, data := filepath.Join(f.open("m1").DataDir(0), fmt.Sprint("kept-for-", heir)), f.open("m4").DataDir(heir)
-	waiver := filepath.Join(data, "start-blank")
-	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
-	f.eventually("the new node waits", func() bool { return strings.Contains(f.status().Nodes[0].Problem, waiver) })
-	if hasBooted {
-		f.must(os.WriteFile(waiver, nil, 0o600))
-		f.eventually("it runs on an empty disk", func() bool { return f.status().Nodes[0].Unsure })
-	}
-	f.spawn(tool, "down", "--dir", f.dir("m4")).ends(0)
-	f.must(os.RemoveAll(data))
-	f.spawn("cp", "-r", kept, data).ends(0)
-	f.must(os.WriteFile(waiver, nil, 0o600))
-	f.start("m4")
-	f.eventually("node 0 runs on the copy, and doubts it", func() bool { return f.status().Nodes[0].Unsure })
-	f.instep("trust", "--accept-loss", "0", "1").ends(0)
-	for key := range keys {
-		if f.ask("get", key) != valueOf(key) {
-			t.Fatalf("key %d is lost", key)
-		}
-	}
-	f.instep("resize").ends(0)
-	f.eventually("the copy is deleted", func() bool {
-		_, err := os.Stat(kept)
-		return os.IsNotExist(err)
-	})
 }

@@ -5,18 +5,21 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 ## Open, wholly or in part
 
 - [Two old seals undo a `trust`](two-old-seals-undo-a-trust.md)
-- [Peers whose disks are full forget a host's first computer](peers-with-full-disks-forget-a-computer.md)
-- [`status` gives no advice beside a host's first computer](status-gives-no-advice-beside-a-first-computer.md)
 - [A repair strands the last copy of a group's data](repair-strands-a-last-copy.md)
 - [A rolling restart failed node-redis's writes](restart-fails-node-redis-writes.md)
+- [ioredis waits for a paused leader](ioredis-waits-for-a-paused-leader.md)
 - [A host's fault soon after its checker's gave a gap](a-fault-after-its-checkers-gives-a-gap.md)
 - [A lost machine at the peak leaves a gap](a-lost-machine-at-the-peak-leaves-a-gap.md)
 - [The verdict falls behind where hosts fill a machine](the-verdict-falls-behind-on-pinned-hosts.md)
 - [A resize at the peak stalls groups, and every verdict](a-resize-at-the-peak-stalls-groups.md)
-- [`verify` calls a removed machine's letter unsent](a-removed-machines-letter-is-called-unsent.md)
+- [A replacement's letter is called unsent while the old machine runs on](a-replacements-letter-is-unsent-for-a-while.md)
+- [`status` passed a forged letter between two checkers, and the metrics still do](status-passes-a-letter-between-two-checkers.md)
+- [The audit of `resize` can take a group's majority](the-audit-of-resize-can-take-a-majority.md)
+- [A wiped follower did not catch up over a thin link](a-wiped-follower-is-slow-on-a-thin-link.md)
 - [Copies beyond their budget can leave a gap](copies-beyond-their-budget-leave-a-gap.md)
 - [A partition of over a minute left a gap for good](a-long-partition-leaves-a-gap.md)
-- [The checked upgrade from 0.4.0 is refused](the-checked-upgrade-from-0-4-0-is-refused.md)
+- [The checked way back to 0.4.0 is refused](the-way-back-to-0-4-0-is-refused.md)
+- [`trust` during the upgrade from 0.4.0 leaves a row out](trust-during-an-upgrade-leaves-a-row-out.md)
 - [A harmless constraint loses the founding](a-harmless-constraint-loses-the-founding.md)
 - [`trust` can leave a payer locked](trust-can-leave-a-payer-locked.md)
 - [A real client's value can stop a plain design's node for good](a-real-clients-value-stops-a-node.md)
@@ -27,7 +30,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A migration's rule on a large variable passes the memory budget](a-rule-reads-a-large-variable-whole.md)
 - [An upgrade holds whole programs in a host's memory](an-upgrade-holds-whole-programs.md)
 - [Reads of large values that a new leader has not seen stall its other clients](unseen-large-reads-stall-a-group.md)
-- [A command reads a string of another slot as absent](a-string-of-another-slot-reads-as-absent.md)
+- [A scan of a machine's strings meets one that the trial put there](a-scan-meets-the-trials-string.md)
 - [A command that a user added kept a snapshot from ending](an-added-command-stalls-a-snapshot.md)
 - [One dead machine keeps a planned cluster from being founded](a-dead-machine-blocks-the-founding.md)
 - [A dead referee keeps a majority down after a reboot](a-dead-referee-keeps-a-majority-down.md)
@@ -192,6 +195,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [An edit of the slots hid stored keys](an-edit-of-slots-hides-stored-keys.md)
 - [`status` said `pass` after hosts had deleted their logs unchecked](status-passes-a-deleted-log.md)
 - [An abandoned `--cert` overrules the certificate that all machines confirmed](a-lost-hosts-certificate-comes-back.md)
+- [A returning machine undid a rotation that had exited with 0](a-returning-machine-undoes-a-rotation.md)
 - [A port stayed taken after its listener was closed](a-child-keeps-a-closed-port.md)
 - [A silent name server stopped a host's loop, and made `status` call all nodes unreachable](a-dead-name-server-stops-a-hosts-loop.md)
 - [Messages for a process that was done blocked the others of its node](a-done-thread-blocks-its-senders.md)
@@ -240,6 +244,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### The log and the disk
 
+- [Peers whose disks were full forgot a host's first computer](peers-with-full-disks-forget-a-computer.md)
 - [A host's first computer could count again](a-first-computer-counts-again.md)
 - [Seals let an old disk count, in three ways](seals-let-an-old-disk-count.md)
 - [With many groups on a host, the store filled its own disk, and could not start again](the-store-fills-its-own-disk-for-good.md)
@@ -296,6 +301,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Checking recordings
 
+- [`verify` called a removed machine's letter unsent](a-removed-machines-letter-is-called-unsent.md)
 - [An abridged schema made 0.4.0's checker fail a right recording](an-abridged-schema-fails-the-last-releases-checker.md)
 - [`verify` passes a run whose invariant was false between two cuts](an-invariant-between-two-cuts-passes.md)
 - [`status` said "pass" after `verify` had found a violation](status-passes-after-verify-failed.md)
@@ -362,7 +368,9 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Operating
 
+- [`status` gave no advice beside a host's first computer](status-gives-no-advice-beside-a-first-computer.md)
 - [Repair counted a node that had no data](repair-counts-a-node-that-has-no-data.md)
+- [A repair strands the last copy of a group's data](repair-strands-a-last-copy.md)
 - [`set` passed while a returning machine could use its old settings](a-returning-machine-uses-its-old-settings.md)
 - [An old disk brought its earlier settings back for good](an-old-disk-keeps-its-old-settings.md)
 - [A host that had run on another computer came back sure of its old disk](a-witness-misses-another-computer.md)
@@ -519,6 +527,10 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [Upgraded hosts missed a leader on a host of an earlier release](hints-miss-an-older-hosts-leader.md)
 - [`InMixedModel` stayed `FALSE` in a module that is taken by `INSTANCE`](in-mixed-model-is-false-in-an-instance.md)
 - [`InMixedModel` spared a whole invariant during an upgrade](in-mixed-model-spares-a-whole-invariant.md)
+- [The checked upgrade from 0.4.0 was refused](the-checked-upgrade-from-0-4-0-is-refused.md)
+- [A history in another form let an unsafe upgrade pass](a-history-excuses-a-violation.md)
+- [A model's small number was kept from old nodes](a-stand-in-was-kept-from-old-nodes.md)
+- [One property hid the others in the check of an upgrade](one-property-hid-the-others-in-an-upgrade.md)
 - [After an interrupted reversal, the way forward was not checked](interrupted-reversal-skips-the-check.md)
 - [An upgrade that could not be reversed did not say so](irreversible-upgrade-says-nothing.md)
 - [An upgrade from 262fd4c that dropped an added command left it on](level-32-passes-for-an-old-clusters-command.md)
@@ -572,6 +584,9 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### The store and the bundled designs
 
+- [After a reversal, a transfer gets another's reply](a-reversal-swaps-the-replies-of-transfers.md)
+- [After `trust`, a forgotten settle counts for another transfer](a-forgotten-settle-counts-for-another-transfer.md)
+- [A command reads a string of another slot as absent](a-string-of-another-slot-reads-as-absent.md)
 - [Copies of the schema leave a tiny disk no room for data](schemas-leave-a-tiny-disk-no-room.md)
 - [`build` passed a store whose snapshots left a variable out](snapshots-leave-a-variable-out.md)
 - [`verify` fails a simulated run of the store at a leader's early state](a-simulated-run-fails-at-a-stale-leader.md)
@@ -597,6 +612,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [`load --merge` passed with machines missing or repeated](merge-passes-missing-machines.md)
 - [No test of real processes could see a missing flush](no-real-test-saw-a-missing-flush.md)
 - [What one step sent to one box arrived in pieces](sends-of-one-step-arrive-apart.md)
+- [`simulate` blamed an innocent reply for a machine's overflow](simulate-misreports-an-overflow.md)
 - [`simulate` left out an invariant in silence](simulate-drops-invariant.md)
 - [`simulate` failed a right design for `ENABLED Next`](simulate-fails-a-right-enabled.md)
 - [`simulate` failed an invariant about a process that is only in the model](simulate-judges-an-invariant-about-a-model-only-process.md)
@@ -609,4 +625,5 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [Under `sudo`, the user's binary could open root's terminal](the-users-binary-could-open-roots-terminal.md)
 - [`load` on two machines passed a store that lost every write](two-load-machines-pass-lost-writes.md)
 - [`chaos` called a slow request dropped](a-slow-request-is-called-dropped.md)
+- [`chaos` passed without a fault](chaos-passes-without-a-fault.md)
 - [Two tests failed now and then, by what they assumed](two-tests-assumed-their-timing.md)

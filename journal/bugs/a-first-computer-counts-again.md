@@ -14,6 +14,6 @@ A list of lives in order became a set in which each has ended or not. Two sets m
 **Cost.** One small frame for each common peer when a link opens, and one flush in the background for each new life. Neither was timed.
 A host whose disk stays too full is unsure after each restart, until it has caught up. So is one whose groups have changed between its clean stop and its reboot.
 
-**What remains.** [Peers whose disks are all full](peers-with-full-disks-forget-a-computer.md).
+**Mended later.** [Peers whose disks are all full](peers-with-full-disks-forget-a-computer.md).
 
 **Tests.** `elsewhere_test.go` in the audit has the first three rows, and `seal_test.go` in `freshness` the last.

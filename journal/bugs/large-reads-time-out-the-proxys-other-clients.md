@@ -10,5 +10,6 @@ A node answers a connection in order, so all that others send by that lane waits
 **Way around.** Give such a reader a proxy of its own, or connect it to the cluster.
 
 **A fix** could leave a clogged connection to its reader, and open another. The session's numbers must then keep their order across both. It has not been tried.
+Giving each client a share of a lane cured this, but [timed out ordinary pipelines](../proxy.md#why-shares-were-reverted), and was reverted.
 
 **Test.** `TestUnexpectedlyLargeRepliesTimeOutNoOtherClient` in `ops/proxy` is expected to fail. Its node is a model, which takes 20 ms for each large reply.

@@ -1,16 +1,15 @@
-# The checked upgrade from 0.4.0 is refused
+# The checked upgrade from 0.4.0 was refused
 
 **Found by** an independent tester (a model), who ran `instep upgrade kv --dir D` on a stock store of 0.4.0. It changed nothing, and exited with 1: "the change is unsafe with a full stop, as the model of lowered.cfg shows".
 [The figures](../release-checks.md#upgrading-040-to-050) say how much else was searched.
 
-**Cause.** The client of `lowered.cfg` sends a numbered write without opening a session, and so also to an old node. That takes it for `ONCE` with the ticket -1, and says that the ticket is too old, which breaks `HistoryIsLinearizable`.
-No node changes its version in the trace. A real node of 0.4.0 never gets that request: its gateway knows no `NUMBERED`, and refuses a negative ticket. Both were tried.
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A model's client sent a numbered write to an old node, which took it for `ONCE` with the ticket -1. No gateway of 0.4.0 makes that. But a new command was known only by a literal of its own, and `NUMBERED` has none. | An old node gets no request that fits a new command, with a number that no old command can put in that field. | `TestOldNodesGetOnlyTheNumbersThatTheirCommandsMake`, `TestNewNodesGetTheNewNumbers`, `TestTheLastReleaseIsSentNoNumberedWrite` |
+| Four checks of `Laws.tla`, `Exchange.tla` and `Payments.tla` gave "no model of both versions". | They have no nodes, so they are left out, with a note. A check with nodes whose module the old version lacks is still `incomplete`. | `TestEveryConfigurationMustBeJudged` |
+| The searches with deployed values gave `InMixedModel` its deployed value too. | It is `TRUE` at every scale. | `TestInMixedModelIsTrueAtEveryScale` |
 
-Two more faults lie behind that one:
+A client that sends no numbered write under `InMixedModel` was the other choice. New nodes would then have got none either.
 
-- 0.4.0 has no `Laws.tla`, `Exchange.tla` or `Payments.tla`. Each of their four checks, run alone, "gives no model of both versions". So without the violation, the command would exit with 3.
-- The searches with deployed values also give `InMixedModel` its deployed value, `FALSE`. A scratch copy that left the numbered write out under `InMixedModel` still failed there, for that write.
-
-**Not fixed.** With `"next incr"` taken out of a scratch copy's `lowered.cfg`, its mixed model passed. But the check of one version needs that request.
-
-**Tests.** `TestTheLastReleaseIsSentNoNumberedWrite` shows the violation. `TestTheUpgradeAndTheWayBackPassTheirChecks` has the whole check, but runs only with `-upgrades`.
+With those three fixes, no check showed a violation. But that rested on [a false pass](a-history-excuses-a-violation.md), whose fix showed [a real difference after `trust`](trust-during-an-upgrade-leaves-a-row-out.md).
+[The way back](the-way-back-to-0-4-0-is-refused.md) is still refused.

@@ -71,10 +71,7 @@ func (s *server) openAdmin() error {
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug)}
 	// Another host of the machine may save a new secret that this one is never told.
 	tending, stop := context.WithCancel(context.Background())
-	go s.machine.Tend(tending, func() {
-		s.streams.review(s.machine.Cluster)
-		_ = s.parent.DropKept(s.machine.Current()) // the next turn tries again
-	})
+	go s.machine.Tend(tending, func() { s.streams.review(s.machine.Cluster) })
 	var serving sync.WaitGroup // Close leaves the listener open if Serve has yet to begin
 	s.closers = append(s.closers, stop, serving.Wait, func() { _ = web.Close() })
 	serving.Go(func() {
@@ -133,6 +130,7 @@ func (s *server) report(ctx context.Context) *admin.Report {
 		Level: s.config.Design.Schema.Level, Revision: s.machine.Revision, Unproven: !s.health.fit.Load(), Backup: backupPort(s.config.Design)}
 	report.Rotation = s.machine.Current().Rotation
 	report.Unlinked = s.whyUnlinked()
+	report.Waived = s.isWaived()
 	report.State, report.Problem = s.health.state(hungAfter)
 	if report.State == "" && s.lock.Leaving() {
 		report.State, report.Problem = admin.Stopping, admin.Stranded
@@ -160,6 +158,10 @@ func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin
 		report.Revision = s.config.Cluster.Revision
 		report.Met = s.host.Met()
 		report.Connected = s.host.Connected()
+		report.Outlived = s.host.Outlived()
+		if own := s.lives.Own(); len(own) > 0 {
+			report.Life = own[len(own)-1]
+		}
 		report.Draining = s.drain != nil
 		report.Recorded = s.host.Stats().Log.Position
 		for _, n := range s.shownNodes() {

@@ -29,6 +29,10 @@ var errClosed = errors.New("this host is closed, since its nodes have moved")
 func (s *server) handleMoves(mux *http.ServeMux) {
 	mux.Handle("POST "+admin.ReleasePath, endpoint(s.parent.Release))
 	mux.Handle("POST "+admin.MobilityPath, endpoint(s.mobility))
+	mux.Handle("POST "+admin.ReclaimPath, endpoint(func(context.Context, bool) (bool, error) {
+		s.reclaims.Store(true)
+		return true, nil
+	}))
 }
 
 func (s *server) mobility(ctx context.Context, _ bool) (admin.Mobility, error) {
@@ -115,7 +119,8 @@ func (s *server) arrive(ctx context.Context) error {
 	attempts := make(chan error)
 	s.untilClosed(func(ctx context.Context) {
 		for pause := arriveEvery; ; pause = min(2*pause, time.Second) {
-			err := handover.Arrive(ctx, s.machine.Current(), id, witness, s.config.Design.Declared.Status.Serving != "")
+			terms := handover.Terms{SaysServing: s.config.Design.Declared.Status.Serving != "", Reclaims: s.reclaims.Swap(false)}
+			err := handover.Arrive(ctx, s.machine.Current(), id, witness, terms)
 			select {
 			case attempts <- err:
 			case <-ctx.Done():

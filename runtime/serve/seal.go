@@ -116,6 +116,11 @@ func (s *server) waiveRegistering() {
 	}
 }
 
+// isWaived reports false if the cluster promises that no disk goes back.
+func (s *server) isWaived() bool {
+	return s.registry != nil && s.machine.OldDisks != "0" && s.registry.HasWaiver()
+}
+
 // whyUnlinked is empty unless the host may not link yet.
 func (s *server) whyUnlinked() string {
 	if s.registry == nil || s.registry.MayLink() {

@@ -63,6 +63,7 @@ type server struct {
 	lives       *freshness.Lives
 	stopTelling func() // nil unless it tells referees its positions
 	parent      *handover.Parent
+	reclaims    atomic.Bool         // its next attempt to arrive is to fetch a kept copy
 	registry    *freshness.Registry // nil unless it uses seals
 
 	pinned  bool         // the loop has a core of its own, and none to spare
@@ -130,9 +131,13 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	if err := s.openDisk(); err != nil {
 		s.close()
 		return nil, err
-	} else if err := s.parent.Keep(); err != nil {
+	}
+	kept, err := s.parent.Keep()
+	if err != nil {
 		s.close()
-		return nil, fmt.Errorf("cannot set aside the data of the nodes that are being rebuilt elsewhere: %w", err)
+		return nil, fmt.Errorf("cannot set aside the data of the nodes that have left without it: %w", err)
+	} else if kept != nil {
+		s.config.Log.Warn(handover.KeptMessage, "folders", kept)
 	}
 	return s, nil
 }

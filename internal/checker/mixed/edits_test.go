@@ -151,6 +151,17 @@ func TestInMixedModelIsTrueInAnInstance(t *testing.T) {
 	requireVerdict(t, bank(t, bold), bank(t, dearer, bold), explore.OK, "")
 }
 
+// The edited fee computes with InMixedModel, so that would be among the constants that get their deployed values.
+func TestInMixedModelIsTrueAtEveryScale(t *testing.T) {
+	t.Parallel()
+	bold := []string{
+		"Max(a, b) ==", "InMixedModel == FALSE  Max(a, b) ==",
+		"with (n \\in Amounts) {", "with (n \\in Amounts) { await ~InMixedModel \\/ n < 1000;", "{0, 1, 2, 3}", "{0, 1, 2, 3, 1000}",
+	}
+	dearer := []string{`Max(Floor, n \div Den)`, `Max(Floor, n \div Den) + (IF InMixedModel THEN 1 ELSE 2) * (n \div 1000)`}
+	requireVerdict(t, bank(t, bold), bank(t, dearer, bold), explore.OK, "")
+}
+
 func TestOldStepsKeepAHistoryInTheNewForm(t *testing.T) {
 	t.Parallel()
 	with := func(note string) mixed.Version {
@@ -160,4 +171,28 @@ func TestOldStepsKeepAHistoryInTheNewForm(t *testing.T) {
 		})
 	}
 	requireVerdict(t, with("[n |-> 1]"), with("[n |-> 1, at |-> 2]"), explore.OK, "")
+}
+
+// The fees differ only with the deployed Floor. If the old version alone kept its history in the new form,
+// it would break its own invariant there, and that would excuse the mixed model.
+func TestAHistoryInAnotherFormExcusesNoViolation(t *testing.T) {
+	t.Parallel()
+	with := func(note, floor string) mixed.Version {
+		return bank(t, withVariable("notes = {}, \\* @ghost"), []string{
+			"Fee(n) == Max(Floor,", `Noted(all) == all \cup {` + note + "}  Fee(n) == Max(" + floor + ",", charge, charge + " notes := Noted(notes);",
+			"applied[1] = applied[2] => balance[1] = balance[2]", `notes[1] \subseteq {` + note + `} /\ (applied[1] = applied[2] => balance[1] = balance[2])`,
+		})
+	}
+	requireVerdict(t, with("1", "Floor"), with("2", "Floor * Floor"), explore.Invariant, "")
+}
+
+// The fees differ only with the deployed Floor, with which each version alone breaks FeesAreSmall.
+func TestAPropertyOfTheModelsValuesHidesNoOther(t *testing.T) {
+	t.Parallel()
+	small := []string{
+		"INVARIANT ReplicasAgree", "INVARIANTS FeesAreSmall ReplicasAgree",
+		"ReplicasAgree ==", "FeesAreSmall == balance[1] >= -applied[1]\nReplicasAgree ==",
+	}
+	requireVerdict(t, bank(t, small), bank(t, small, []string{"Max(Floor,", "Max(Floor * Floor,"}), explore.Invariant, "")
+	requireVerdict(t, bank(t, small), bank(t, small, []string{"Max(Floor,", "Max(Floor + n - n,"}), explore.OK, "")
 }

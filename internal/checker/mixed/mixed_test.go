@@ -405,6 +405,14 @@ func TestEveryConfigurationMustBeJudged(t *testing.T) {
 	requireVerdict(t, old, withCheck("", ""), explore.OK, "")
 	wrapped := withCheck("More.tla", "---- MODULE More ----\nEXTENDS mirror\n====")
 	requireVerdict(t, old, wrapped, explore.Incomplete, "more.cfg gives no model of both versions")
+
+	const counter = "VARIABLE x\nSpec == x = 0 /\\ [][x' = 1 - x]_x\nIsNatural == x >= 0\n===="
+	hidden := withCheck("More.tla", "---- MODULE More ----\nVARIABLES links, clients, total, last, asked, pc\nINSTANCE mirror\n====")
+	requireVerdict(t, old, hidden, explore.Incomplete, "more.cfg gives no model of both versions")
+	nodeless := withCheck("More.tla", "---- MODULE More ----\nEXTENDS Integers\n"+counter)
+	requireVerdict(t, old, nodeless, explore.OK, "")
+	nodeless.Project.Checks = nodeless.Project.Checks[1:]
+	requireVerdict(t, old, nodeless, explore.Incomplete, "no check has the design's nodes")
 }
 
 func TestDurablePlainProcessesAreJudgedInAFullStop(t *testing.T) {

@@ -73,13 +73,14 @@ func (n *nodeCode) counterpart(e *ir.Expr) *ir.Expr {
 }
 
 // constantsIn names those that e is made from, but for those that follow from the nodes or the levels.
+// Nor does it name inMixedModel, which says at any scale which model this is.
 func (n *nodeCode) constantsIn(e *ir.Expr) (names []string) {
 	isCount := func(e *ir.Expr) bool {
 		_, ok := n.counts[e.Def]
 		return ok
 	}
 	ir.Reach(func(e *ir.Expr) {
-		if slices.Contains(n.constants, e.Def) && !ir.Reaches(e, isCount) {
+		if slices.Contains(n.constants, e.Def) && !ir.Reaches(e, isCount) && originalName(e.Def) != inMixedModel {
 			names = append(names, originalName(e.Def))
 		}
 	}, e)

@@ -22,9 +22,9 @@ func store(t *testing.T, newCommands string, edits ...string) mixed.Version {
 	name := filepath.Join(dir, "Commands.tla")
 	text, err := os.ReadFile(name)
 	must(t, err)
-	before, after, found := strings.Cut(string(text), "NewCommands == <<>>")
+	before, after, found := strings.Cut(string(text), `NewCommands == <<"vouchers">>`)
 	if !found {
-		t.Fatal("Commands.tla has no empty NewCommands")
+		t.Fatal("Commands.tla has other NewCommands")
 	}
 	must(t, os.WriteFile(name, []byte(before+"NewCommands == "+newCommands+strings.NewReplacer(edits...).Replace(after)), 0o600))
 	p, err := project.Open(dir)

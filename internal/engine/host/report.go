@@ -34,6 +34,9 @@ func (h *Host) Met() map[int]int { return h.mesh.Met() }
 // Connected lists the hosts that are connected to this one now.
 func (h *Host) Connected() []int { return h.mesh.Connected() }
 
+// Outlived has the last life of each host that this one has refused.
+func (h *Host) Outlived() map[int]string { return h.mesh.Outlived() }
+
 // Stats is the counts so far.
 func (h *Host) Stats() Stats {
 	s := h.stats

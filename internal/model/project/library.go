@@ -117,6 +117,9 @@ func (p *Project) Source(module, config string, lib []string) lower.Options {
 	if slices.Contains(p.Libraries, filepath.Dir(module)) {
 		o.Home = p.Dir
 	}
+	if p.Sample.Trial != "" && module == p.Path(p.Sample.Trial) {
+		o.Adapt = watchLookups
+	}
 	return o
 }
 

@@ -24,6 +24,7 @@ import (
 	"instep/internal/engine/sim"
 	"instep/internal/ops/cluster"
 	"instep/internal/ops/live"
+	"instep/internal/ops/load"
 )
 
 // Options describes a run.
@@ -35,6 +36,9 @@ type Options struct {
 	Rate     float64 // of those clients together
 	LoadRate float64
 	LoadKeys int
+	// Transfers adds clients that move money between the store's groups, at the same Rate again. Only they test transfers well.
+	// It is off because it doubles the requests; turn it on for a store that takes payments. See journal/judging-transfers.md.
+	Transfers bool
 	// Timeout is the silence after which the load tries another node. Failover times include it.
 	Timeout time.Duration
 	// Recovery is how long the cluster has to be well again after a round.
@@ -47,6 +51,8 @@ type Options struct {
 func (o Options) validate() error {
 	if o.Duration <= 0 || o.Clients < 1 || !(o.Rate > 0 && o.LoadRate > 0) {
 		return errors.New("the duration, the number of clients and both rates must be positive")
+	} else if o.Transfers && (!o.Target.HasKeys() || !load.HasTransfers(o.Target.Description.Ports[0].Declared.Commands)) {
+		return errors.New("--transfers is only for a design with the store's GET, SET and FCALL transfer")
 	}
 	return o.Target.RequireInitialState()
 }
@@ -104,6 +110,8 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	w := observer{Options: o, report: r.report, patience: o.Recovery / 4}
 	if err := w.observe(ctx, r.rounds); err != nil {
 		return nil, err
+	} else if len(r.report.Rounds) == 0 {
+		r.report.leaveOpen("the run ended before its first fault")
 	}
 	return r.report, nil
 }
@@ -189,7 +197,7 @@ func (r *runner) recover(ctx context.Context) (*cluster.Status, error) {
 }
 
 func (r *runner) rounds(ctx context.Context) error {
-	for end := time.Now().Add(r.Duration); machine.Sleep(ctx, calm) == nil && time.Now().Before(end); {
+	for end := time.Now().Add(r.Duration); machine.Sleep(ctx, calm) == nil && (time.Now().Before(end) || len(r.report.Rounds) == 0); {
 		status, err := r.recover(ctx)
 		if err == nil {
 			err = r.round(ctx, status)

@@ -100,6 +100,12 @@ func (o *observer) observe(ctx context.Context, faults func(context.Context) err
 	if err != nil {
 		return err
 	}
+	var ledgers *load.Generator
+	if o.Transfers {
+		if ledgers, err = load.NewForLedgers(ctx, o.Target.Cluster); err != nil {
+			return err
+		}
+	}
 	r.Start = time.Now()
 	ending := context.WithoutCancel(ctx)
 	using, stop := context.WithCancel(ending)
@@ -113,6 +119,11 @@ func (o *observer) observe(ctx context.Context, faults func(context.Context) err
 		shape := load.Shape{Rate: o.LoadRate, Writes: 0.21, Connections: max(2*o.Target.Groups, 8), Pipeline: 256,
 			Batch: time.Millisecond, Duration: o.Duration + 24*time.Hour, Seed: o.Seed}
 		clients.Go(func() { r.Load, loadErr = generator.Run(using, shape) })
+	}
+	if ledgers != nil {
+		clients.Go(func() {
+			r.Transfers = ledgers.RunLedgers(using, load.Ledgers{Rate: o.Rate, Seed: o.Seed, Patience: o.patience})
+		})
 	}
 	broken := faults(ctx)
 	if !o.outside {
@@ -129,6 +140,7 @@ func (o *observer) observe(ctx context.Context, faults func(context.Context) err
 	if generator != nil && seen.Unread == nil {
 		loadErr = generator.ReadBack(ending, r.Load)
 	}
+	r.addTransfers()
 	o.judgeService(seen)
 	return errors.Join(loadErr, o.judgeHistory(ending, seen))
 }

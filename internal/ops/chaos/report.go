@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,6 +38,8 @@ type Report struct {
 	Failover []Failover   `json:"failover"`
 	History  History      `json:"history"`
 	Load     *load.Report `json:"load"`
+	// Transfers is nil unless the options asked for them.
+	Transfers *load.LedgerReport `json:"transfers,omitempty"`
 	// Lost is the hosts that lost a disk or a witness. A gap in any other's is a failure.
 	Lost []int `json:"lost_hosts"`
 	// Folder is where Save put the history.
@@ -131,6 +134,19 @@ func (r *Report) leaveOpen(reason string) {
 	}
 }
 
+// addTransfers makes the verdict on the transfers part of the run's.
+func (r *Report) addTransfers() {
+	if r.Transfers == nil {
+		return
+	}
+	for _, reason := range r.Transfers.Wrong {
+		r.fail(errors.New(reason))
+	}
+	for _, reason := range r.Transfers.Unjudged {
+		r.leaveOpen(reason)
+	}
+}
+
 // record adds the clients' attempts, and the verdict on them.
 func (r *Report) record(attempts []workload.Attempt, v sequential.Verdict) {
 	r.attempts = attempts
@@ -190,17 +206,11 @@ func (r *Report) Save(dir string) error {
 	if err := os.MkdirAll(r.Folder, 0o700); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(filepath.Join(r.Folder, "history.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
+	text, err := json.Marshal(r)
+	err = errors.Join(err, r.saveFile("history.jsonl", r.writeHistory), os.WriteFile(filepath.Join(r.Folder, "report.json"), text, 0o600))
+	if r.Transfers != nil {
+		err = errors.Join(err, r.saveFile("transfers.jsonl", r.Transfers.WriteHistory))
 	}
-	out := bufio.NewWriter(f)
-	lines := json.NewEncoder(out)
-	for i := 0; i < len(r.attempts) && err == nil; i++ {
-		err = lines.Encode(&r.attempts[i])
-	}
-	text, bad := json.Marshal(r)
-	err = errors.Join(err, bad, out.Flush(), f.Close(), os.WriteFile(filepath.Join(r.Folder, "report.json"), text, 0o600))
 	if r.bad == nil {
 		return err
 	}
@@ -209,6 +219,23 @@ func (r *Report) Save(dir string) error {
 		story = fmt.Appendf(story, "%10.4fs  %v\n", a.Call.Seconds(), a)
 	}
 	return errors.Join(err, os.WriteFile(filepath.Join(r.Folder, "key.txt"), story, 0o600))
+}
+
+func (r *Report) saveFile(name string, write func(io.Writer) error) error {
+	f, err := os.OpenFile(filepath.Join(r.Folder, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(f)
+	return errors.Join(write(out), out.Flush(), f.Close())
+}
+
+func (r *Report) writeHistory(w io.Writer) (err error) {
+	lines := json.NewEncoder(w)
+	for i := 0; i < len(r.attempts) && err == nil; i++ {
+		err = lines.Encode(&r.attempts[i])
+	}
+	return err
 }
 
 // findings is what the clients saw, in lines.
@@ -225,6 +252,9 @@ func (r *Report) findings() string {
 		r.History.Unknown)
 	if r.loaded {
 		fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
+	}
+	if r.Transfers != nil {
+		fmt.Fprintln(&b, r.Transfers)
 	}
 	return b.String()
 }

@@ -100,7 +100,7 @@ func (f *Folder) leaveWord(ctx context.Context, values map[string]string, someAr
 // leaveFirstWord follows a change that every machine has. It has them note the values of those keys that have no word yet,
 // so that a machine whose disk goes back to a snapshot, with its cluster file, finds them too.
 func (f *Folder) leaveFirstWord(ctx context.Context, values map[string]string, keys []string) error {
-	if f.Local() || len(keys) == 0 || !exists(f.Tool()) { // a machine needs that to catch up
+	if f.Local() || len(keys) == 0 {
 		return nil
 	}
 	latest, err := f.exchangeWanted(ctx, deploy.Wanted{})
@@ -127,7 +127,7 @@ func knowsNoWord(err error) bool {
 func (f *Folder) noteEverywhere(ctx context.Context, made deploy.Wanted) error {
 	if len(made) == 0 {
 		return nil
-	} else if _, err := f.exchangeWanted(ctx, made); err != nil {
+	} else if _, err := f.exchangeWanted(ctx, made); err != nil || !exists(f.Binary()) { // no machine can be made from such a folder
 		return err
 	}
 	return f.NoteWanted(made) // a machine that is made from this folder has missed none of them

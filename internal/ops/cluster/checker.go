@@ -10,6 +10,7 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/verdict"
+	"instep/internal/trace/watch"
 )
 
 // setChecking applies the options that are about the checker and the copies.
@@ -77,7 +78,7 @@ func (f *Folder) startChecker(ctx context.Context) error {
 func (f *Folder) WithVerdict(ctx context.Context, s *Status) *Status {
 	s.Verdict = &verdict.Summary{Result: verdict.None, BehindSeconds: -1, Problem: "checking is switched off"}
 	if !f.NoCheck {
-		*s.Verdict = verdict.Summarise(f.admin.Verdicts(ctx, false))
+		*s.Verdict = verdict.Summarise(watch.Verdicts(ctx, f.admin, f.Cluster))
 	}
 	return s
 }

@@ -40,7 +40,7 @@ func (s *Status) remedy(group []Node) string {
 			unsure++
 		case !n.Up():
 			absent = append(absent, cmp.Or(n.Machine, fmt.Sprint("host ", n.Host)))
-		case s.reports[n.Host].Unlinked == "":
+		case s.reports[n.Host].Unlinked == "" && !n.outlived:
 			counting++
 		}
 	}
@@ -53,6 +53,48 @@ func (s *Status) remedy(group []Node) string {
 		remedy += `; or give up what only absent nodes hold, with "instep trust"`
 	}
 	return remedy
+}
+
+// outlivedHosts has those that have given a report, and whose present life a peer refuses.
+func (s *Status) outlivedHosts() map[int]bool {
+	outlived := map[int]bool{}
+	for _, peer := range s.reports {
+		if peer == nil {
+			continue
+		}
+		for host, life := range peer.Outlived {
+			if host >= 0 && host < len(s.reports) && s.reports[host] != nil && s.reports[host].Life == life {
+				outlived[host] = true
+			}
+		}
+	}
+	return outlived
+}
+
+const outlivedProblem = "its host has since run on another computer, which may have later writes: run it only there, or else "
+
+// outlivedAdvice ends outlivedProblem, given the groups of the node's host. A reboot comes last, since peers then no longer
+// know that the disk is old: with old_disks = 0, it would make a majority that lacks the absent nodes' writes.
+func (s *Status) outlivedAdvice(n Node, groups []int) string {
+	advice := fmt.Sprintf("stop host %d, delete %s, and start it", n.Host, n.whereItsDataIs())
+	for _, g := range groups {
+		if !slices.Contains(s.Down, g) {
+			continue
+		} else if slices.ContainsFunc(s.Group(g), func(other Node) bool { return !other.Up() }) {
+			return "leave it as it is until the absent hosts are back"
+		}
+		advice = "reboot this one if its groups stay down"
+	}
+	return advice
+}
+
+// Caution is empty unless old copies of some hosts' disks could count.
+func (s *Status) Caution() string {
+	if len(s.Waived) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("too few peers know that these hosts have started: %s; snapshots of their disks could undo the writes from now on, "+
+		"so start the absent hosts, and restore no snapshot until they have met these", someOf(s.Waived))
 }
 
 // forgoSeals has the hosts boot that wait to spend their seals, in the groups of some nodes. Their nodes are then unsure.

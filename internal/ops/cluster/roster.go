@@ -72,10 +72,14 @@ func (f *Folder) survey(ctx context.Context, hosts []int) (held []deploy.Roster,
 // It gives their rosters. The machines that are moving are about to get new addresses.
 func (f *Folder) catchUp(ctx context.Context, hosts []int, moving []string) ([]deploy.Roster, error) {
 	held, failed := f.survey(ctx, hosts)
-	if len(held) == 0 && len(hosts) > 0 {
-		return nil, fmt.Errorf("%w: none answers, so nothing was changed: %w", ErrUnconfirmed, firstError(failed))
+	return held, f.buildOnSurvey(held, failed, moving)
+}
+
+func (f *Folder) buildOnSurvey(held []deploy.Roster, failed map[int]error, moving []string) error {
+	if len(held) == 0 && len(failed) > 0 {
+		return fmt.Errorf("%w: none answers, so nothing was changed: %w", ErrUnconfirmed, firstError(failed))
 	}
-	return held, f.buildOn(held, moving)
+	return f.buildOn(held, moving)
 }
 
 func (f *Folder) buildOn(held []deploy.Roster, moving []string) error {

@@ -154,8 +154,8 @@ func (f *Folder) rotate(ctx context.Context, steps ...func(*deploy.Cluster) erro
 func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster) error) error {
 	f.passOverHung(ctx)
 	for _, step := range steps {
-		held, err := f.catchUp(ctx, f.HostIDs(), nil)
-		if err != nil {
+		held, silent := f.survey(ctx, f.HostIDs())
+		if err := f.buildOnSurvey(held, silent, nil); err != nil {
 			return err
 		} else if slices.ContainsFunc(held, func(r deploy.Roster) bool { return r.Credentials == nil }) {
 			return errors.New("the cluster runs an earlier release, which cannot rotate; update it with \"instep up\" or \"instep plan\" first")
@@ -163,8 +163,9 @@ func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster)
 		isAuthoritySettled := f.TLS.NextAuthority == "" && f.TLS.LastAuthority == ""
 		failed, err := f.publish(ctx, f.HostIDs(), held, func(c *deploy.Cluster) error {
 			before := *c
+			c.Rotation += f.leadOver(silent)
 			err := step(c)
-			if c.Password != before.Password || c.LastPassword != before.LastPassword || c.TLS != before.TLS {
+			if c.Rotation != before.Rotation || c.Password != before.Password || c.LastPassword != before.LastPassword || c.TLS != before.TLS {
 				c.Revision++
 				c.Rotation++
 			}
@@ -179,4 +180,16 @@ func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster)
 		}
 	}
 	return nil
+}
+
+// leadOver is how many numbers a rotation skips. Silent machines may have taken tries that were then abandoned, and the
+// higher number wins when they return. So a change that builds on most machines goes beyond any count of such tries.
+// Two of those changes have a machine in common, and the later builds on the earlier.
+func (f *Folder) leadOver(silent map[int]error) int {
+	const mostTries = 1_000_000
+	heard := f.machinesOf(slices.DeleteFunc(f.HostIDs(), func(h int) bool { return silent[h] != nil }))
+	if all := len(f.Machines()); len(heard) < all && 2*len(heard) > all {
+		return mostTries
+	}
+	return 0
 }

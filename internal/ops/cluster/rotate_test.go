@@ -32,12 +32,12 @@ func TestTwoTriesOfARotationEndInOnePassword(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.stop(2)
-	f.start(0)
-	f.start(1)
+	f.start(0) // alone, so that the tries tie: a majority's would win
 	if err := f.file(0).RotatePassword(t.Context(), ""); !errors.Is(err, ErrUnconfirmed) {
 		t.Fatal(err)
 	}
 	password := f.file(0).Password
+	f.start(1)
 	f.start(2)
 	if failed := f.file(0).tell(t.Context(), []int{2}, f.file(0).Cluster); failed[2] == nil {
 		t.Error("a host with another password confirmed")
@@ -182,12 +182,12 @@ func TestTwoTriesWithDifferentCertificatesEndInOne(t *testing.T) {
 	f.stop(0, 1)
 	first := f.file(2).ShowClients(t.Context(), one, "store.example")
 	f.stop(2)
-	f.start(0)
-	f.start(1)
+	f.start(0) // alone, so that the tries tie
 	second := f.file(0).ShowClients(t.Context(), other, "store.example")
 	if !errors.Is(first, ErrUnconfirmed) || !errors.Is(second, ErrUnconfirmed) {
 		t.Fatal(first, second)
 	}
+	f.start(1)
 	f.start(2)
 	succeed(t, f.file(0).ShowClients(t.Context(), other, "store.example"))
 	for m := range 3 {
@@ -366,4 +366,37 @@ func TestRotationsThatNoHostHasBringNoPasswordBack(t *testing.T) {
 	}
 	succeed(t, deploy.WriteFile(filepath.Join(f.Dir, deploy.FileName), must(f.file(0).Text()), 0o600))
 	must(f.Replace(t.Context(), map[string]string{"m2": loopback()}))
+}
+
+func TestTriesThatAMinorityTookDoNotUndoALaterRotation(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "clients")
+	issue := func() *deploy.Pair {
+		return new(must(deploy.Certify(must(deploy.NewAuthority("own")), "store.example:1")))
+	}
+	abandoned, chosen := issue(), issue()
+	f.stop(0, 1)
+	for range 3 {
+		if err := f.file(2).ShowClients(t.Context(), abandoned, "store.example"); !errors.Is(err, ErrUnconfirmed) {
+			t.Fatal(err)
+		}
+	}
+	f.stop(2)
+	f.start(0)
+	f.start(1)
+	for _, err := range []error{f.ShowClients(t.Context(), chosen, "store.example"), f.RotatePassword(t.Context(), "second")} {
+		if _, isDone := errors.AsType[*Absent](err); !isDone {
+			t.Fatal(err)
+		}
+	}
+	f.start(2)
+	eventually(t, "the machines had one revision", func() bool {
+		return f.file(0).Revision == f.file(2).Revision && f.file(1).Revision == f.file(2).Revision
+	})
+	succeed(t, f.FinishRotation(t.Context()))
+	for m := range 3 {
+		if file := f.file(m); file.Accepts("first") || file.Password != "second" || file.TLS.Cert != chosen.Cert {
+			t.Errorf("machine %d has the password %q; it has the abandoned certificate: %v", m, file.Password, file.TLS.Cert == abandoned.Cert)
+		}
+	}
 }

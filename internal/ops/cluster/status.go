@@ -42,6 +42,8 @@ type Status struct {
 	// Machines is empty for a cluster on one.
 	Machines []MachineState `json:"machines"`
 	Outages  []Outage       `json:"outages,omitempty"`
+	// Waived lists the hosts that Caution is about.
+	Waived []int `json:"waived,omitempty"`
 	// Recordings has those of the hosts that answered.
 	Recordings []Recording `json:"recordings"`
 	// Verdict is set by WithVerdict.
@@ -109,6 +111,7 @@ type Node struct {
 	up           bool
 	draining     bool // its host is about to stop or restart
 	failed       bool // a step has stopped it, and its host runs on
+	outlived     bool // its host is back on a computer that it had left
 	term, leader int64
 	progress     int64
 	leaderless   bool // its design names leaders, and it knows none
@@ -170,7 +173,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		s.Nodes = append(s.Nodes, Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Embedded: h.Embedded,
 			Pid: state.pid, Role: state.role, Problem: state.problem, Addr: n.Client, HostAddr: h.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)})
 	}
-	names := f.statusNames()
+	names, outlived := f.statusNames(), s.outlivedHosts()
 	for host, report := range s.reports {
 		if hosts[host].role == RoleHung {
 			s.hung = append(s.hung, host)
@@ -179,12 +182,18 @@ func (f *Folder) Status(ctx context.Context) *Status {
 			continue
 		}
 		s.Recordings = append(s.Recordings, Recording{host, report.Recorded, report.Checked})
+		if report.Waived {
+			s.Waived = append(s.Waived, host)
+		}
 		for _, r := range report.Nodes {
 			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
 				n := &s.Nodes[r.ID]
 				n.Design = report.Design
 				n.draining = report.Draining
 				n.Problem = report.Unlinked
+				if n.outlived = outlived[host]; n.outlived {
+					n.Problem = outlivedProblem
+				}
 				if r.Failure != "" {
 					n.Role = RoleDown
 					n.Problem = r.Failure
@@ -213,7 +222,13 @@ func (f *Folder) Status(ctx context.Context) *Status {
 			s.Nodes[n.ID] = n
 		}
 	}
+	for id, n := range s.Nodes {
+		if n.Problem == outlivedProblem {
+			s.Nodes[id].Problem += s.outlivedAdvice(n, f.GroupsOn(n.Host))
+		}
+	}
 	s.Machines = s.machineStates()
+	f.noteLastCopies(ctx, s)
 	return s
 }
 

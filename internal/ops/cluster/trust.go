@@ -56,6 +56,8 @@ func (f *Folder) Trust(ctx context.Context, nodes []int, o TrustOptions) error {
 		if len(chosen) > 0 {
 			if err := s.requireAbsent(group); err != nil {
 				return err
+			} else if err := f.requireFullest(group, chosen); err != nil {
+				return err
 			} else if err := requireSafeReturn(group); err != nil && !o.AbsentStayOff {
 				return err
 			}

@@ -274,10 +274,19 @@ func (t *teller) attempt(orders []order, answered func(order, string)) (again []
 			t.group.leader.Store(new(leader))
 		}
 	}
-	if nodes := t.group.nodes; err != nil {
-		t.group.leader.CompareAndSwap(addr, &nodes[(slices.Index(nodes, *addr)+1)%len(nodes)])
+	if err != nil {
+		t.turnFrom(addr)
 	}
 	return again
+}
+
+// turnFrom takes the next node for the leader, unless another has been named since addr was.
+func (t *teller) turnFrom(addr *string) {
+	nodes := slices.Clone(t.group.nodes)
+	for i := 0; t.locate != nil && i < len(nodes); i++ {
+		nodes[i] = t.locate(nodes[i])
+	}
+	t.group.leader.CompareAndSwap(addr, &nodes[(slices.Index(nodes, *addr)+1)%len(nodes)])
 }
 
 // connect also sets the deadline of a pipeline, which may wait for the payees' groups too.

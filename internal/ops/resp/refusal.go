@@ -15,6 +15,9 @@ const (
 	OutcomeUnknown                // it may take effect at any time, or never
 )
 
+// CodeFailed begins the error of a command that the replication library could not compute, as after an overflow.
+const CodeFailed = "ERR the command was not run: its code"
+
 // refusals has the beginnings of the error replies that are not the command's own.
 var refusals = map[string]Refusal{
 	"TRYAGAIN":                     NeverApplied,

@@ -17,6 +17,8 @@ type comparer struct {
 	*translator
 	long  map[*operation]map[uint64][]comparison // by the digest of the specification's reply
 	spend func(steps int)
+	// failure has a request for which the specification had no value, and the error. It is the first, or empty.
+	failure string
 }
 
 // comparison says what a client would have got, in brief, and whether it did.
@@ -51,6 +53,9 @@ func (c *comparer) compared(op *operation, reply value.Value) comparison {
 func (c *comparer) effects(operator *ir.Expr, state value.Value, op *operation, unfit func(string)) ([]effect, bool) {
 	result, err := c.call(operator, state, op.request, op.during)
 	if err != nil {
+		if c.failure == "" {
+			c.failure = op.String() + "\n    " + err.Error()
+		}
 		unfit("no value (" + err.Error() + ")")
 		return nil, false
 	}

@@ -13,6 +13,7 @@ import (
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/ops/resp"
 	"instep/internal/ops/workload"
 )
 
@@ -36,6 +37,8 @@ type Verdict struct {
 	Unowed, Owed map[*workload.Attempt]bool
 	// Reason is empty if the history is linearizable as far as it was judged.
 	Reason string
+	// CodeFails says that Reason begins with a request that the specification or a node could not compute.
+	CodeFails bool
 	// Bad has the attempts on one key. The last is the first whose reply no order explains.
 	Bad []workload.Attempt
 }
@@ -95,6 +98,7 @@ func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 	for _, f := range findings {
 		if f.bad != nil && (v.Bad == nil || f.bad[len(f.bad)-1].Return < v.Bad[len(v.Bad)-1].Return) {
 			v.Reason = f.reason
+			v.CodeFails = f.codeFails
 			v.Bad = f.bad
 		}
 	}
@@ -191,6 +195,8 @@ type finding struct {
 	bad     []workload.Attempt
 	began   time.Duration // when the first request was sent
 	reached map[int]bool  // the slots of arrivals
+
+	codeFails bool
 }
 
 func (s *Specification) judgeParts(parts [][]*operation, workers int, isForeign func(part, slot int) bool) ([]finding, error) {
@@ -212,10 +218,11 @@ func (s *Specification) judgeParts(parts [][]*operation, workers int, isForeign 
 // It gives up at an arrival in a slot that isForeign. If that is nil, nothing arrives.
 func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int, isForeign func(slot int) bool) finding {
 	const mostWanted = 4
+	all := ops
 	ops = slices.DeleteFunc(slices.Clone(ops), (*operation).isIdle)
 	wanted := map[*operation][]string{} // what the specification gave in place of a reply
 	var running *search
-	c := &comparer{t, map[*operation]map[uint64][]comparison{}, func(steps int) { running.steps -= steps }}
+	c := &comparer{translator: t, long: map[*operation]map[uint64][]comparison{}, spend: func(steps int) { running.steps -= steps }}
 	follow := func(state value.Value, op *operation) ([]effect, bool) {
 		return c.effects(operator, state, op, func(reply string) {
 			if len(wanted[op]) < mostWanted && !slices.Contains(wanted[op], reply) {
@@ -251,6 +258,11 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int, isFor
 		return f
 	}
 	f.reason = "the history is not linearizable: no order of the requests explains this reply\n    " + last.String()
+	if failure := cmp.Or(c.failure, failedWithID(all, last.Return)); failure != "" {
+		f.codeFails = true
+		f.reason = "the code of a command fails on this request\n    " + failure +
+			"\nThe specification cannot say what follows a failure, so mend that first. It may be why " + f.reason
+	}
 	if wanted[last] != nil {
 		f.reason += fmt.Sprintf("\n    %s gives %s", t.Name, strings.Join(wanted[last], ", or "))
 	}
@@ -270,4 +282,15 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int, isFor
 	slices.SortStableFunc(f.bad, func(a, b workload.Attempt) int { return cmp.Compare(a.Call, b.Call) })
 	f.bad = append(f.bad, *last.Attempt)
 	return f
+}
+
+// failedWithID shows a write that was sent by some time inside another command, and whose code failed on a node.
+// It counts as refused, and yet it has used up its id or number.
+func failedWithID(ops []*operation, by time.Duration) string {
+	for _, op := range ops {
+		if op.Call <= by && strings.HasSuffix(op.Command, ":write") && strings.HasPrefix(op.Reply, "-"+resp.CodeFailed) {
+			return op.String()
+		}
+	}
+	return ""
 }

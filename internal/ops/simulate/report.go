@@ -74,6 +74,8 @@ type Failure struct {
 	// Story is the last things that happened before it.
 	Story    []string        `json:"story,omitempty"`
 	FirstBad *verify.Failure `json:"first_bad,omitempty"`
+
+	codeFails bool // on some request of the history
 }
 
 // seedResult is one seed's part of a Report.
@@ -160,7 +162,7 @@ func (r *Report) String() string {
 			say("\nthe last things that happened:\n%s", strings.Join(f.Story, "\n"))
 		}
 		say("\nTo see the whole run: %s", r.Rerun)
-		if f.Extremes && f.Kind == "step" {
+		if f.Extremes && (f.Kind == "step" || f.codeFails) {
 			say("This seed sent extreme values. To look for other mistakes first, add --no-extremes.")
 		}
 		return strings.Join(lines, "\n")

@@ -237,6 +237,10 @@ func (b *batch) judge(ctx context.Context, sources []*verify.Design, outcome *tr
 		result.dropped = b.Dropped(outcome.Attempts, verdict, subject.Calm{From: outcome.CalmFrom, Patience: outcome.Patience})
 		if verdict.Reason != "" {
 			result.failure = &Failure{Kind: "history", Reason: verdict.Reason, Story: lastOf(outcome.Story, verdict.Bad, verdict.Bad[len(verdict.Bad)-1].Call)}
+			if verdict.CodeFails {
+				result.failure.Pos = positionIn(verdict.Reason)
+				result.failure.codeFails = true
+			}
 			return nil
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"instep/internal/checker/commands"
 	"instep/internal/compile/build"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 const designs = "../../../designs/"
@@ -154,16 +153,6 @@ func tryCommands(t *testing.T, p *project.Project) error {
 		return err
 	}
 	return commands.Check(t.Context(), commands.Design{Project: p, Deployed: built.Compiled().Design, Schema: built.Schema, Declared: built.Declared()})
-}
-
-// The same read of a declared table is refused.
-func TestAStringOfAnotherSlotIsNotRead(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	if err := tryCommands(t, edited(t, "bank", "IF Accounts!Has(s, k) THEN", `IF "b" \in DOMAIN s.strings \/ Accounts!Has(s, k) THEN`)); err == nil {
-		wrong = errors.New("a command that reads the string b, whatever its own key is, is accepted")
-	}
-	known.Issue(t, "a-string-of-another-slot-reads-as-absent", wrong)
 }
 
 func TestACommandMustKeepToWhatIsDeclared(t *testing.T) {

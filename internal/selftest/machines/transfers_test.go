@@ -49,6 +49,12 @@ func TestAMistakeInATransferFailsACheck(t *testing.T) {
 		"a locked payer expires":         {file, "<<Lock(key, Encode(hold, HoldShape)), Persist(key)>>", "<<Lock(key, Encode(hold, HoldShape))>>", "TheSameKeysExist"},
 		"the payer loses its expiry":     {file, "<<Unlock(key), Expire(key, hold.expiry)>>", "<<Unlock(key)>>", "UnlockedKeysAreTrue"},
 		"a credit joins an expired key":  {file, "hold.expiry < Begun(slip)", "FALSE", "UnlockedKeysAreTrue"},
+		"any voucher will do":            {file, `/\ Vouchers!Get(s, key) = Fingerprint(Pack(sent))`, "", "RepliesAreTrue"},
+		"incarnations share vouchers":    {file, "Mail!Office(s.rows).incarnation", `""`, "RepliesAreTrue"},
+		"a settle needs no voucher":      {file, "CASE ~IsVouched(sent) -> settled", "CASE ~Vouchers!Has(s, key) -> settled", "RepliesAreTrue"},
+		"an older settle is ignored":     {file, "CASE ~IsVouched(sent) -> settled", "CASE FALSE -> settled", "TransfersEnd"},
+		"a voucher can be used twice":    {file, "Append(settled.effects, Vouchers!Drop(key))", "settled.effects", "TransfersEnd"},
+		"an older slip gets a voucher":   {file, `/\ MayBeVouched(slip)`, "", "RepliesAreTrue"},
 		"an overflow ignores the lock":   {file, "AddFits(ToInt(old) - hold.reserved, Amount(slip))", "FALSE", "UnlockedKeysAreTrue"},
 	})
 }

@@ -73,26 +73,51 @@ func TestTheUpgradeAndTheWayBackPassTheirChecks(t *testing.T) {
 		t.Skip("it runs with -upgrades")
 	}
 	old, next := released(t), store(t, today)
-	for name, way := range map[string][2]mixed.Version{"forward": {old, next}, "back": {next, old}} {
-		t.Run(name, func(t *testing.T) {
-			report, err := mixed.Check(t.Context(), way[0], way[1], mixed.Options{Effort: *effort})
-			if must(t, err); report.Verdict != explore.OK {
-				t.Errorf("the check gives %s", report.Result)
-			}
-		})
-	}
+	t.Run("forward", func(t *testing.T) {
+		report, err := mixed.Check(t.Context(), old, next, mixed.Options{Effort: *effort})
+		if must(t, err); report.Verdict != explore.OK {
+			t.Errorf("the check gives %s", report.Result)
+		}
+	})
+	t.Run("back", func(t *testing.T) { checkTheWayBack(t, next, old, *effort) })
 }
 
-func TestTheLastReleaseIsSentNoNumberedWrite(t *testing.T) {
-	old, next := released(t), store(t, today)
-	next.Project.Checks = slices.DeleteFunc(next.Project.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "lowered.cfg" })
-	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Effort: 0.05})
+func checkTheWayBack(t *testing.T, from, to mixed.Version, effort float64) {
+	report, err := mixed.Check(t.Context(), from, to, mixed.Options{Effort: effort})
 	must(t, err)
 	var wrong error
-	if report.Violated == "HistoryIsLinearizable" {
+	if report.Violated == "NoRequestIsLost" || report.Violated == "MessagesAreHonest" {
 		wrong = fmt.Errorf("the mixed model breaks %s", report.Violated)
 	} else if report.Verdict != explore.OK {
 		t.Fatalf("the check gives %s", report.Result)
 	}
-	known.Issue(t, "the-checked-upgrade-from-0-4-0-is-refused", wrong)
+	known.Issue(t, "the-way-back-to-0-4-0-is-refused", wrong)
+}
+
+func TestTheWayBackKnowsWhereRequestsWait(t *testing.T) {
+	old := released(t)
+	old.Project.Checks = slices.DeleteFunc(old.Project.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "claim.cfg" })
+	checkTheWayBack(t, store(t, today), old, 0.02)
+}
+
+// The checks with modules of their own stay too: that release lacks them, but they have no nodes.
+func TestTheLastReleaseIsSentNoNumberedWrite(t *testing.T) {
+	old, next := released(t), store(t, today)
+	next.Project.Checks = slices.DeleteFunc(next.Project.Checks, func(c project.Check) bool {
+		return filepath.Base(c.Config) != "lowered.cfg" && c.Module == ""
+	})
+	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Effort: 0.05})
+	if must(t, err); report.Verdict != explore.OK {
+		t.Errorf("the check gives %s", report.Result)
+	}
+}
+
+// journal/bugs/trust-during-an-upgrade-leaves-a-row-out.md says why this is harmless.
+func TestTheLastReleaseMayMissTheRowThatTrustMakes(t *testing.T) {
+	old, next := released(t), store(t, today)
+	next.Project.Checks = slices.DeleteFunc(next.Project.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "blank.cfg" })
+	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01})
+	if must(t, err); report.Verdict != explore.OK {
+		t.Errorf("the check gives %s", report.Result)
+	}
 }

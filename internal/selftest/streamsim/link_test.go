@@ -32,7 +32,9 @@ type link struct {
 	packets []packet
 	// orphaned is when the keeper's machine lost power, or 0. The host notices only that nothing is acknowledged.
 	orphaned time.Duration
-	held     int // the bytes of the packets
+	held     int           // the bytes of the packets
+	detour   time.Duration // added to the latency
+	yields   bool          // the host gives the kernel nothing, as when it paces the stream
 }
 
 type packet struct {
@@ -52,8 +54,8 @@ func (l *link) Push() int {
 	if l.orphaned > 0 {
 		l.unsent = nil // as if the kernel had room for all, which is when a host learns least
 	}
-	if n := min(len(l.unsent), window-l.held); n > 0 && l.checker.reaches(l.host.id) {
-		l.packets = append(l.packets, packet{l.unsent[:n:n], l.host.Now() + latency})
+	if n := min(len(l.unsent), window-l.held); n > 0 && !l.yields && l.checker.reaches(l.host.id) {
+		l.packets = append(l.packets, packet{l.unsent[:n:n], l.host.Now() + latency + l.detour})
 		l.unsent = l.unsent[n:]
 		l.held += n
 	}

@@ -253,7 +253,11 @@ func (c *Check) report() error {
 	}
 	// The gap that a skip leaves must be in the marks before anyone hears that the check has gone on.
 	if r.Report != nil && (r.Skip == SkipNothing || c.marks.hasMoved) {
-		r.Report(r.verdict())
+		sofar := r.verdict()
+		if r.failingSince = cmp.Or(r.failingSince, r.now); sofar.Result != Fail {
+			r.failingSince = time.Time{}
+		}
+		r.Report(sofar)
 	}
 	if hasMoved && r.Saver != nil {
 		r.offerStates()

@@ -25,6 +25,7 @@ type run struct {
 	postbook  *postbook
 
 	began, now, credited time.Time
+	failingSince         time.Time // since when each verdict so far has been a failure, or zero
 
 	extras  []string // the invariants that are not in the design's settings
 	vouched judgedBy // by the marks at which the check began
@@ -140,7 +141,7 @@ func (r *run) outcome() (failed bool, err error) {
 		failed = failed || n.failure != nil
 		err = cmp.Or(err, n.err)
 	}
-	return failed || slices.ContainsFunc(r.hosts, func(h *host) bool { return h.Failure != "" }), err
+	return failed || r.endsAtLetter() || slices.ContainsFunc(r.hosts, func(h *host) bool { return h.Failure != "" }), err
 }
 
 // schedule sorts jobs, and gives lists of them for the workers to take in turn. Each is in three, and runs once.

@@ -176,6 +176,9 @@ func (n *node) enter() {
 	if n.repeating {
 		return
 	}
+	if n.group != nil {
+		n.group.postbook.interrupt(n.id)
+	}
 	n.lost = n.beforeReplay()
 	n.hasSavedReads = n.started
 	if n.isUnmarked = n.started && n.from > p.Trusted; n.isUnmarked {

@@ -40,6 +40,8 @@ type nodeMark struct {
 	Shown     []shown     `json:"shown,omitempty"` // what its fence may yet turn out to have seen
 	// Lives is only in the mark of a node whose restart may begin a new run of the design.
 	Lives []lifetime `json:"lives,omitempty"`
+	// Forgotten is a clock before which the marks' Senders may lack some of its sendings.
+	Forgotten uint64 `json:"forgotten,omitempty"`
 	// Macros is only in the mark of a group's first node.
 	Macros *keptMacros `json:"macros,omitempty"`
 
@@ -54,6 +56,8 @@ type marks struct {
 	// JudgedBy has an empty list for the hash "" if some events were marked in an earlier version of this file.
 	JudgedBy judgedBy `json:"judged_by,omitempty"`
 	Senders  []Sender `json:"senders,omitempty"`
+	// RecallsSenders is unset in the marks of a check that did not take over those of the one before it.
+	RecallsSenders bool `json:"recalls_senders,omitempty"`
 
 	isAhead  bool           // they have hosts that the recording lacks
 	hasMoved bool           // in this check
@@ -66,11 +70,12 @@ type marks struct {
 func parseMarks(text []byte, recording *feed.Recording, opts *Options) *marks {
 	m := &marks{Version: marksVersion, Cluster: recording.Cluster, Hosts: make([]*mark, len(recording.Hosts)), repaid: map[int]uint64{}}
 	m.reordered = map[int]uint64{}
+	m.RecallsSenders = true
 	var old marks
 	if json.Unmarshal(text, &old) != nil || old.Version > m.Version || old.Cluster != m.Cluster {
 		return m
 	}
-	m.JudgedBy = old.JudgedBy
+	m.JudgedBy, m.Senders = old.JudgedBy, old.Senders
 	if old.Version < 3 {
 		m.JudgedBy = judgedBy{"": {}}
 	}
@@ -81,8 +86,33 @@ func parseMarks(text []byte, recording *feed.Recording, opts *Options) *marks {
 		}
 	}
 	m.isAhead = slices.ContainsFunc(old.Hosts[min(len(old.Hosts), len(m.Hosts)):], func(h *mark) bool { return h != nil })
+	if !old.RecallsSenders {
+		m.doubtSenders()
+	}
 	m.followMoves(recording, opts)
 	return m
+}
+
+// doubtSenders notes that any sending before the marks may have been forgotten.
+func (m *marks) doubtSenders() {
+	marked := slices.DeleteFunc(slices.Clone(m.Hosts), func(h *mark) bool { return h == nil })
+	var clock uint64
+	for _, h := range marked {
+		clock = max(clock, h.Clock)
+	}
+	for _, h := range marked {
+		for slot := range h.Nodes {
+			h.Nodes[slot].Forgotten = clock
+		}
+	}
+}
+
+// forgotten is a clock before which the check may lack some of the node's sendings, or 0.
+func (n *node) forgotten() uint64 {
+	if n.checkedBefore() == 0 {
+		return 0
+	}
+	return n.host.prior.Nodes[n.slot].Forgotten
 }
 
 // followMoves gives a fork that has no mark that of its nearest ancestor, since its log begins as theirs did.
@@ -170,7 +200,7 @@ func (h *host) mark(room *transitRoom) *mark {
 		m.Nodes[n.slot] = nodeMark{
 			Events: n.last, Earlier: n.checkedBefore() + n.replayed - n.last,
 			Gaps: n.allGaps(), Transits: n.transits(room), Owed: n.owedReads(), Sightings: n.owedSightings(),
-			Shown: n.shownAt(m.Clock),
+			Shown: n.shownAt(m.Clock), Forgotten: n.forgotten(),
 		}
 		for _, l := range n.lifetimes {
 			m.Nodes[n.slot].Lives = append(m.Nodes[n.slot].Lives, *l)

@@ -14,6 +14,7 @@ import (
 // This file holds the letters that were read against their senders' logs. Where one check has both groups, it finds
 // each letter among the sender's last. Otherwise only a few numbers for each life of a sender leave a check, and Merge
 // compares those: its last step that sent a letter with the last that was named, and its key with the tags that were read.
+// The marks hold them too, since the next check may replay a read without its sending, or a sending without its read.
 
 const (
 	// keptPostings bounds, for one life, the sendings that wait for their reads, and the reads that wait for their sendings.
@@ -38,7 +39,7 @@ type Sender struct {
 	// Unsent is the first read that names an event which sent no such letter.
 	Unsent *LetterRead `json:"unsent,omitempty"`
 
-	postings []posting    // the last, in order
+	postings []posting    // the last that this check has replayed, in order, with none missing between them
 	merged   []Sender     // as each check has given it
 	early    []LetterRead // of events that have not been replayed in full
 }
@@ -65,6 +66,8 @@ type Letters struct {
 	Senders []Sender `json:"senders"`
 	// Replayed has, for each node that was checked, the clock up to which its sendings are known.
 	Replayed map[int]uint64 `json:"replayed"`
+	// Forgotten has, for some of those, a clock before which an earlier release's checker may have dropped some.
+	Forgotten map[int]uint64 `json:"forgotten,omitempty"`
 }
 
 // postbook is all the Senders of a check. Any worker may use it.
@@ -80,7 +83,7 @@ func newPostbook(nodes []*node, recalled []Sender, skip Skip) *postbook {
 		b.checked[n.id] = true
 	}
 	for _, s := range recalled {
-		if skip != SkipNothing {
+		if skip == SkipFailure {
 			s.Latest, s.Unsent = nil, nil
 		}
 		b.byNode[s.Node] = append(b.byNode[s.Node], &s)
@@ -109,15 +112,25 @@ func (b *postbook) send(node int, nonce uint64, key record.PostKey, p posting) {
 	defer b.mu.Unlock()
 	s := b.sender(node, nonce)
 	s.Key = key
-	if p.event < s.Sent {
-		return // an earlier check has had it
+	s.Sent = max(s.Sent, p.event)
+	if p.event < s.lastPosted() {
+		return // another part has had it
 	}
-	if p.event > s.Sent && len(s.postings) >= 2*keptPostings {
+	if p.event > s.lastPosted() && len(s.postings) >= 2*keptPostings {
 		s.matchEarly()
 		s.postings = slices.Delete(s.postings, 0, s.firstPosting(s.postings[keptPostings].event))
 	}
 	s.postings = append(s.postings, p)
-	s.Sent = p.event
+}
+
+// interrupt notes that a node's replay goes on from a base, without the events before that.
+func (b *postbook) interrupt(node int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range b.byNode[node] {
+		s.matchEarly()
+		s.postings = nil
+	}
 }
 
 func (b *postbook) read(node int, nonce uint64, read LetterRead) {
@@ -125,7 +138,7 @@ func (b *postbook) read(node int, nonce uint64, read LetterRead) {
 	defer b.mu.Unlock()
 	s := b.sender(node, nonce)
 	s.noteReads(&read, read.sum, read.tag)
-	if read.Sent < s.Sent {
+	if read.Sent < s.lastPosted() {
 		s.match(read)
 	} else if b.checked[node] && len(s.early) < keptPostings {
 		s.early = append(s.early, read)
@@ -150,10 +163,17 @@ func (s Sender) isForged() bool {
 // forgery lays such a letter on the check that has read it. The products do not show which letter it was.
 func (s *Sender) forgery() *Failure {
 	read := s.Latest
-	if i := slices.IndexFunc(s.merged, Sender.isForged); i >= 0 {
-		read = s.merged[i].Latest
+	for _, part := range s.merged {
+		if part.Key = s.Key; part.isForged() {
+			read = part.Latest
+			break
+		}
 	}
 	return read.failure("no group sent this letter, or another from node %d that the same checker has replayed; instep verify --replay names it", s.Node)
+}
+
+func (read *LetterRead) isBefore(other *LetterRead) bool {
+	return cmp.Or(cmp.Compare(read.Clock, other.Clock), read.Node-other.Node, cmp.Compare(read.Event, other.Event)) < 0
 }
 
 func (read *LetterRead) failure(format string, args ...any) *Failure {
@@ -161,6 +181,14 @@ func (read *LetterRead) failure(format string, args ...any) *Failure {
 		Node: read.Node, Group: read.Group, Host: read.Host, Event: read.Event, Clock: read.Clock, Layer: LayerResource,
 		Reason: fmt.Sprintf(format, args...),
 	}
+}
+
+// lastPosted is the event of the last posting, or 0. Sent is later while a check repeats what its marks have.
+func (s *Sender) lastPosted() int64 {
+	if len(s.postings) == 0 {
+		return 0
+	}
+	return s.postings[len(s.postings)-1].event
 }
 
 // firstPosting is the place of the first that is not before an event.
@@ -171,7 +199,7 @@ func (s *Sender) firstPosting(event int64) int {
 
 // match looks for the sending of a letter, unless that is older than all that are kept.
 func (s *Sender) match(read LetterRead) {
-	if s.Unsent != nil || len(s.postings) == 0 || read.Sent < s.postings[0].event {
+	if s.Unsent != nil && !read.isBefore(s.Unsent) || len(s.postings) == 0 || read.Sent < s.postings[0].event {
 		return
 	}
 	if !slices.Contains(s.postings[s.firstPosting(read.Sent):s.firstPosting(read.Sent+1)], posting{read.Sent, read.sum}) {
@@ -181,11 +209,12 @@ func (s *Sender) match(read LetterRead) {
 
 // matchEarly must come between two steps of the sender.
 func (s *Sender) matchEarly() {
+	last := s.lastPosted()
 	s.early = slices.DeleteFunc(s.early, func(read LetterRead) bool {
-		if read.Sent <= s.Sent {
+		if read.Sent <= last {
 			s.match(read)
 		}
-		return read.Sent <= s.Sent
+		return read.Sent <= last
 	})
 }
 
@@ -208,9 +237,12 @@ func (r *run) letters() *Letters {
 	if r.model == nil || !slices.ContainsFunc(r.model.lineage.models, func(m *model) bool { return m.schema.HasMail() }) {
 		return nil
 	}
-	l := &Letters{Senders: r.postbook.senders(), Replayed: map[int]uint64{}}
+	l := &Letters{Senders: r.postbook.senders(), Replayed: map[int]uint64{}, Forgotten: map[int]uint64{}}
 	for _, n := range r.nodes {
 		l.Replayed[n.id] = r.replayedUpTo(n.host)
+		if clock := n.forgotten(); clock > 0 {
+			l.Forgotten[n.id] = clock
+		}
 	}
 	return l
 }
@@ -220,8 +252,9 @@ func (l *Letters) merge(other *Letters) *Letters {
 	if other == nil {
 		return l
 	}
-	l = cmp.Or(l, &Letters{Replayed: map[int]uint64{}})
+	l = cmp.Or(l, &Letters{Replayed: map[int]uint64{}, Forgotten: map[int]uint64{}})
 	maps.Copy(l.Replayed, other.Replayed)
+	maps.Copy(l.Forgotten, other.Forgotten)
 	for _, s := range other.Senders {
 		at, found := slices.BinarySearchFunc(l.Senders, s, func(a, b Sender) int { return cmp.Or(a.Node-b.Node, cmp.Compare(a.Nonce, b.Nonce)) })
 		if !found {
@@ -253,7 +286,8 @@ func (r *Result) judgeLetters() {
 		}
 		gap := Gap{Kind: Unmatched, Host: read.Host, Node: read.Node, After: read.Event - 1,
 			Reason: fmt.Sprintf("it read a letter from event %d of node %d, which is not recorded", read.Sent, s.Node)}
-		if !r.lacksEvents(s.Node, read.Clock) {
+		mayBeForgotten := read.Clock <= r.Letters.Forgotten[s.Node] && !s.isForged()
+		if !mayBeForgotten && !r.lacksEvents(s.Node, read.Clock) {
 			r.FirstBad = earlier(r.FirstBad, read.failure("no group sent this letter: event %d of node %d did not", read.Sent, s.Node))
 		} else if !slices.Contains(r.Gaps, gap) {
 			r.Gaps = append(r.Gaps, gap)
@@ -264,12 +298,19 @@ func (r *Result) judgeLetters() {
 	}
 }
 
+// endsAtLetter reports whether an endless check is to fail for one. Nothing can explain a wrong tag. A life that no log
+// has may be that of a replacement, so it is given longer than a contest takes.
+func (r *run) endsAtLetter() bool {
+	isOverdue := !r.failingSince.IsZero() && r.now.Sub(r.failingSince) > 2*cmp.Or(r.Patience, defaultPatience)
+	return r.Endless && (isOverdue || slices.ContainsFunc(r.postbook.senders(), Sender.isForged))
+}
+
 // lacksEvents reports whether some of a node's events before a clock may not have been replayed.
 func (r *Result) lacksEvents(node int, clock uint64) bool {
 	unreplayed := []GapKind{Lost, Abandoned, Deleted, Unreplayable, Acknowledged, Outgrown, Limit, Unfinished}
 	return slices.ContainsFunc(r.LostTails, func(t LostTail) bool { return t.Node == node && t.Clock <= clock }) ||
 		slices.ContainsFunc(r.Gaps, func(g Gap) bool {
-			return (g.Node == node || g.Node < 0) && g.Clock <= clock && slices.Contains(unreplayed, g.Kind)
+			return (g.Node == node || g.Node < 0) && g.Clock <= clock && (slices.Contains(unreplayed, g.Kind) || g.Reason == mayBeReplaced)
 		})
 }
 

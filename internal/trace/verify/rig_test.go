@@ -191,8 +191,8 @@ func simulate(t *testing.T, scenario string, bug ...string) *recorded {
 		t.Fatal(err)
 	} else if strings.HasPrefix(scenario, "fifo") {
 		r.design = "testdata/fifo"
-	} else if scenario == "zoo" || scenario == "relay" {
-		r.design = "testdata/" + scenario
+	} else if name, _, _ := strings.Cut(scenario, "-"); name == "zoo" || name == "relay" {
+		r.design = "testdata/" + name
 	} else if strings.HasPrefix(scenario, "fence") {
 		r.design = "testdata/fence"
 	}

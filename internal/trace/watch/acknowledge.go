@@ -11,14 +11,14 @@ import (
 	"instep/internal/engine/process/verdict"
 )
 
-// Acknowledge has the checkers go on past the failures that they have found, and gives the number of those.
+// Acknowledge has the checkers go on past the failures that their reports show, and gives the number of those.
 func Acknowledge(ctx context.Context, c *deploy.Cluster) (failures int, err error) {
 	client, err := admin.NewClient(c)
 	if err != nil {
 		return 0, err
 	}
 	shares := verdict.Shares(c)
-	for _, failed := range client.Verdicts(ctx, true) {
+	for _, failed := range Verdicts(ctx, client, c) {
 		if failed == nil || failed.Result != verdict.Fail {
 			continue
 		}

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -96,7 +95,7 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	var reached time.Time // by the share that is furthest behind
 	var behind []*verdict.Report
 	for moved := began; time.Since(moved) < patienceWith(behind); {
-		reports = client.Verdicts(ctx, true)
+		reports = client.Verdicts(ctx)
 		for _, r := range reports {
 			goals.holdBack(r, clocks)
 		}
@@ -115,16 +114,12 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	}
 	var results []*verify.Result
 	for i, r := range reports {
-		result := &verify.Result{Result: verify.Gaps, Nodes: len(shares[i].Groups) * c.Replicas}
-		if r != nil && r.Detail != nil {
-			if err := json.Unmarshal(r.Detail, result); err != nil {
-				return nil, fmt.Errorf("the report of machine %s: %w", r.Machine, err)
-			}
+		result, err := partOf(r)
+		if err != nil {
+			return nil, err
 		}
-		if hasHoles(r) {
-			for _, host := range r.Holes {
-				result.Gaps = append(result.Gaps, verify.Gap{Kind: verify.Deleted, Host: host, Node: -1, Reason: verdict.HoleReason(host)})
-			}
+		if r == nil || r.Detail == nil {
+			result.Nodes = len(shares[i].Groups) * c.Replicas
 		}
 		if isBehind(r) {
 			result.Result = verify.Gaps

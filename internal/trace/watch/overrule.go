@@ -17,8 +17,7 @@ import (
 // Overrule makes the failure of a replay the cluster's verdict, unless that has been acknowledged. A checker that
 // samples an invariant may have passed the event. client is nil if all of the cluster's machines use this folder.
 func Overrule(ctx context.Context, client *admin.Client, c *deploy.Cluster, bad *verify.Failure) error {
-	shares := verdict.Shares(c)
-	share := shares[slices.IndexFunc(shares, func(s verdict.Share) bool { return slices.Contains(s.Groups, bad.Group) })]
+	share := shareOfGroup(verdict.Shares(c), bad.Group)
 	r, _ := verdict.Load(c, share.ID)
 	if client != nil {
 		r = bestReport(ctx, client, c, share)
@@ -27,15 +26,23 @@ func Overrule(ctx context.Context, client *admin.Client, c *deploy.Cluster, bad 
 	if r.Result == verdict.Fail || bad.Clock <= r.AcknowledgedAt {
 		return nil
 	}
-	detail := detailOf(r)
-	detail.Result, detail.FirstBad = verify.Fail, bad
-	r.Result, r.Sent = verdict.Fail, time.Now()
-	r.FirstBad = firstLine(bad)
-	r.Detail, _ = json.Marshal(detail) // its types cannot fail
+	setFailure(r, bad)
+	r.Sent = time.Now()
 	if client == nil {
 		return verdict.Store(c, r)
 	}
 	return publishToCheckers(ctx, client, share, r)
+}
+
+func shareOfGroup(shares []verdict.Share, group int) verdict.Share {
+	return shares[slices.IndexFunc(shares, func(s verdict.Share) bool { return slices.Contains(s.Groups, group) })]
+}
+
+func setFailure(r *verdict.Report, bad *verify.Failure) {
+	detail := detailOf(r)
+	detail.Result, detail.FirstBad = verify.Fail, bad
+	r.Result, r.FirstBad = verdict.Fail, firstLine(bad)
+	r.Detail, _ = json.Marshal(detail) // its types cannot fail
 }
 
 // detailOf gives the result in a report, which is empty if that has none.

@@ -55,6 +55,23 @@ func TestAStandbyIsLazyOnlyWhileACheckerCoversTheHost(t *testing.T) {
 	}
 }
 
+func TestAStandbyGetsAtOnceWhatTheCheckersConnectionHoldsBack(t *testing.T) {
+	h, checker, standby := covered(t)
+	checker.subscribe() // its stream now comes after the standby's
+	must(t, checker.stream.Advise(mirror.Advice{Role: mirror.Cover}))
+	standby.pump()
+	for _, isHeld := range []bool{false, true, false} {
+		checker.pipe.blocked = isHeld
+		h.block("a step")
+		h.source.Sent(0, nil, 0)
+		h.source.Send()
+		if got := standby.pipe.Len(); got > 0 != isHeld {
+			t.Errorf("the checker's connection holds back: %t; the standby gets %d bytes", isHeld, got)
+		}
+		standby.receive()
+	}
+}
+
 func TestAToppedUpCopyHasEachBlockOnce(t *testing.T) {
 	h, checker, standby := covered(t)
 	topUp := func(size int) {

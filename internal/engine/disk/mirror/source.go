@@ -129,7 +129,7 @@ func (s *Source) Sent(slot int, body []byte, sum uint64) {
 	defer s.mu.Unlock()
 	for _, t := range s.streams {
 		if t.wanted[slot] {
-			t.urgent = !s.lazy && !t.isLazy
+			t.urgent = !s.lazy
 			t.offerBody(body, sum)
 		}
 	}
@@ -152,8 +152,16 @@ func (s *Source) Received(slot int, body string) {
 func (s *Source) Send() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	isHeld := false
 	for _, t := range s.streams {
-		if t.urgent {
+		if t.urgent && !t.isLazy {
+			t.send()
+			isHeld = isHeld || t.queued > 0
+		}
+	}
+	// Blocks that wait on this machine cover nothing, and the next tick would notice that after their messages had left.
+	for _, t := range s.streams {
+		if isHeld && t.urgent && !t.isCovered() {
 			t.send()
 		}
 	}

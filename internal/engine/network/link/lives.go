@@ -29,9 +29,21 @@ func (c *conn) hasLives() bool { return c.mesh.Lives != nil && len(c.lives) > 0 
 // checkLife refuses the other end if its life has had a successor.
 func (c *conn) checkLife() error {
 	if host := c.peer.host; c.hasLives() && c.mesh.Lives.Ended(host)[c.lives[len(c.lives)-1]] {
+		c.peer.outlived = c.lives[len(c.lives)-1]
 		return refuse("host %d has run on another computer since, so its disk is old; stop it, empty its data folder, and start it", host)
 	}
 	return nil
+}
+
+// Outlived has the last life of each host that was refused for having had a successor.
+func (m *Mesh) Outlived() map[int]string {
+	lives := map[int]string{}
+	for _, p := range m.peers {
+		if p.outlived != "" {
+			lives[p.host] = p.outlived
+		}
+	}
+	return lives
 }
 
 // meet follows the handshake. It ends the peer's other lives, and tells it of the other hosts'.

@@ -144,8 +144,9 @@ type peer struct {
 	redial     time.Duration // when
 	pause      time.Duration
 	complaint  string
-	dialError  error // why the last dial failed
-	missed     bool  // its absence has been logged
+	outlived   string // the last of its lives that was refused
+	dialError  error  // why the last dial failed
+	missed     bool   // its absence has been logged
 	watch
 	demand
 }

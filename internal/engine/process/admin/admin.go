@@ -84,6 +84,11 @@ type Report struct {
 	Problem string `json:"problem,omitempty"`
 	// Unlinked is why the host, though it runs steps, may not talk to its peers yet.
 	Unlinked string `json:"unlinked,omitempty"`
+	// Waived says that an operator has let it take part, and too few peers know of its start yet to keep an old seal from counting.
+	Waived bool `json:"waived,omitempty"`
+	// Life names the host's time on this computer. Outlived has the last one of each peer's that it has refused, for having had a successor.
+	Life     string         `json:"life,omitempty"`
+	Outlived map[int]string `json:"outlived,omitempty"`
 	// Draining says that the host still runs steps, and has been told to stop or restart.
 	Draining bool `json:"draining,omitempty"`
 	// Leaving says that the host has been given a Turn, and has not turned that down.

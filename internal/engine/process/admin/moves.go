@@ -20,6 +20,8 @@ const (
 	MobilityPath = "/v1/mobility"
 	// ReleasePath takes an Heir, and gives a witness.
 	ReleasePath = "/v1/release"
+	// ReclaimPath has a host that is Arriving make one attempt to fetch the copy that its parent has kept.
+	ReclaimPath = "/v1/reclaim"
 )
 
 // Welcome is what a machine needs to join.
@@ -76,6 +78,11 @@ func (c *Client) Mobility(ctx context.Context, host int) (m Mobility, err error)
 		refused.Reason = `its release cannot move nodes; run "instep upgrade" first`
 	}
 	return m, err
+}
+
+// Reclaim asks for an attempt at ReclaimPath. It does not wait for that.
+func (c *Client) Reclaim(ctx context.Context, host int) error {
+	return c.call(ctx, host, ReclaimPath, true, new(bool))
 }
 
 // Heir names a host that takes over nodes.

@@ -85,13 +85,13 @@ func (c *Client) callMachine(ctx context.Context, machine, path string, in, out 
 
 // Verdicts gives the best report on each of the cluster's shares, from this folder and from all machines, with its Holes.
 // It has nil for a share without one.
-func (c *Client) Verdicts(ctx context.Context, detail bool) []*verdict.Report {
+func (c *Client) Verdicts(ctx context.Context) []*verdict.Report {
 	var machines []string
 	if !c.cluster.Local() {
 		machines = c.cluster.Machines()
 	}
 	reports := make(chan []*verdict.Report)
-	go func() { reports <- c.Reports(ctx, machines, ReportsQuery{Share: -1, Detail: detail}) }()
+	go func() { reports <- c.Reports(ctx, machines, ReportsQuery{Share: -1, Detail: true}) }()
 	deletions := gatherLists[verdict.Deletion](ctx, c, machines, DeletionsPath, struct{}{})
 	for host := range c.cluster.Hosts {
 		deletions = append(deletions, verdict.Deletions(c.cluster, host)...)

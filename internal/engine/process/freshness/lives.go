@@ -25,6 +25,8 @@ const (
 	namedLives = 4
 	// keptLives is how many of each peer's it remembers. They fit in one frame of a link.
 	keptLives = 1000
+	// roomPerPeer is the most that those take as JSON.
+	roomPerPeer = keptLives*len(`"123456789ABCDEFGHIJKLMNOP":false,`) + 32
 )
 
 // readLives gives a list with the latest last.
@@ -40,6 +42,9 @@ func (h Host) dataLives() (lives []string, areRemembered bool, err error) {
 	return lives, slices.Equal(lives, remembered), errors.Join(err, unread)
 }
 
+// drawLife gives a new name. Its time only says which to forget first.
+func drawLife() string { return fmt.Sprintf("%09x%.16s", time.Now().Unix(), rand.Text()) }
+
 // renewLife begins another life, unless the memory vouches for the data's last. NoteWitness has then disarmed the witness.
 func (h Host) renewLife() error {
 	lives, areRemembered, err := h.dataLives()
@@ -47,8 +52,7 @@ func (h Host) renewLife() error {
 	if err := errors.Join(err, unknown); err != nil || len(lives) > 0 && areRemembered && !isDoubted {
 		return err
 	}
-	name := fmt.Sprintf("%09x%.16s", time.Now().Unix(), rand.Text()) // the time only says which to forget first
-	text := strings.Join(append(lives[max(0, len(lives)+1-namedLives):], name), " ")
+	text := strings.Join(append(lives[max(0, len(lives)+1-namedLives):], drawLife()), " ")
 	if err := h.noteWithData(".lives", text); err != nil {
 		return err
 	}
@@ -59,9 +63,13 @@ func (h Host) renewLife() error {
 type Lives struct {
 	host    Host
 	log     *slog.Logger
+	peers   []int // at its start
 	own     []string
 	changed chan struct{}
-	writing sync.Mutex // to the disk
+
+	writing    sync.Mutex // to the disk
+	spare      *spare
+	isUnstored bool // the last flush failed in the spare too
 
 	mu    sync.Mutex
 	ended map[int]map[string]bool // by peer and life; an inner map never changes
@@ -69,23 +77,35 @@ type Lives struct {
 
 // Lives reads what the host's memory and its disk have of its peers' lives.
 func (h Host) Lives(log *slog.Logger) (*Lives, error) {
-	l := &Lives{host: h, log: log, changed: make(chan struct{}, 1), ended: map[int]map[string]bool{}}
+	spare, err := readSpare(h.onDisk(".met"))
+	if err != nil {
+		return nil, err
+	}
+	l := &Lives{host: h, log: log, peers: h.Machine.Peers(h.ID), changed: make(chan struct{}, 1), spare: spare, ended: map[int]map[string]bool{}}
 	for _, name := range []string{h.onDisk(".met"), h.inMemory(".met")} {
 		content, err := readIfAny(name)
 		if err != nil {
 			return nil, err
 		}
-		var stored map[int]map[string]bool
-		if content != nil && json.Unmarshal(content, &stored) != nil {
-			log.Warn("a file is damaged, so its peers must tell it their lives again", "file", name)
-		}
-		for peer, ended := range stored {
-			if l.merge(peer, ended) && name == h.inMemory(".met") {
-				signal(l.changed)
-			}
+		if l.load(name, content) && name == h.inMemory(".met") {
+			signal(l.changed)
 		}
 	}
+	if l.load(spare.file(spare.number), spare.note) || len(l.ended) > 0 && !spare.fits(l.room()) {
+		signal(l.changed)
+	}
 	return l, nil
+}
+
+func (l *Lives) load(name string, content []byte) (isNews bool) {
+	var stored map[int]map[string]bool
+	if content != nil && json.Unmarshal(content, &stored) != nil {
+		l.log.Warn("a file is damaged, so its peers must tell it their lives again", "file", name)
+	}
+	for peer, ended := range stored {
+		isNews = l.merge(peer, ended) || isNews
+	}
+	return isNews
 }
 
 // Begin must follow MakeHome, and come before Own.
@@ -109,7 +129,7 @@ func (l *Lives) Learn(peer int, ended map[string]bool) bool {
 	if !l.merge(peer, ended) {
 		return false
 	}
-	if err := l.write(l.host.inMemory(".met")); err != nil {
+	if err := deploy.WriteFile(l.host.inMemory(".met"), l.text(), 0o600); err != nil {
 		l.log.Warn("cannot remember a peer's life", "peer", peer, "reason", err) // as when a logout has taken the witnesses
 	}
 	signal(l.changed)
@@ -131,17 +151,41 @@ func (l *Lives) merge(peer int, ended map[string]bool) (isNews bool) {
 	return !maps.Equal(all, known)
 }
 
-func (l *Lives) write(name string) error {
+func (l *Lives) text() []byte {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	text, _ := json.Marshal(l.ended) // its types cannot fail
-	l.mu.Unlock()
-	return deploy.WriteFile(name, text, 0o600)
+	return text
 }
 
+// room is how long text can get, with the peers that the host has and has had.
+func (l *Lives) room() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	peers := len(l.ended)
+	for _, peer := range l.peers {
+		if l.ended[peer] == nil {
+			peers++
+		}
+	}
+	return peers * roomPerPeer
+}
+
+// flush gives an error if the disk is full, even though the spare then has the lives. An earlier release would not read that.
 func (l *Lives) flush() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	return l.write(l.host.onDisk(".met"))
+	err := deploy.WriteFile(l.host.onDisk(".met"), l.text(), 0o600)
+	unreserved := l.spare.reserve(l.room())
+	var unstored error
+	if err != nil {
+		unstored = l.spare.write(l.text())
+	}
+	if unstored != nil && !l.isUnstored {
+		l.log.Warn("cannot store its peers' lives, so a power cut would make it forget on which computers they run", "reason", unstored)
+	}
+	l.isUnstored = unstored != nil
+	return errors.Join(err, unreserved)
 }
 
 // KeepFlushed writes what is learned to the disk, so that no handshake waits for that, until ctx ends. It tries again while the disk is full.

@@ -11,9 +11,10 @@
 // Each step may be repeated after a crash. Package seatmodel has the model.
 //
 //	host-3/parcels/12/log/    in the parent's data folder: the parcel for host 12, until it is given up
-//	host-3/kept-for-12/       in place of that, if host 12 starts on an empty disk: for an operator, until the move is over
+//	host-3/kept-for-12/       in place of that, if host 12 starts on an empty disk: only an operator deletes it
 //	host-12/arriving/         in the heir's: a copy that is not whole yet
 //	host-12/arrived/          a whole one. It stays, empty, once its files have become the host's.
+//	host-12/reclaimed         says that those files were a kept copy
 package handover
 
 import (
@@ -66,7 +67,9 @@ func (p *Parent) Pack(c *deploy.Cluster, witness []byte) error {
 	dir := c.DataDir(p.ID)
 	parcels := filepath.Join(dir, parcelsFolder)
 	draft := parcels + draftSuffix
-	if err := errors.Join(os.RemoveAll(draft), os.RemoveAll(parcels)); err != nil {
+	if err := p.keepParcels(c); err != nil {
+		return err
+	} else if err := errors.Join(os.RemoveAll(draft), os.RemoveAll(parcels)); err != nil {
 		return err
 	}
 	for _, heir := range c.Heirs(p.ID) {

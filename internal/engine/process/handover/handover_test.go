@@ -31,6 +31,7 @@ type move struct {
 	*testing.T
 	source, target *deploy.Cluster
 	segment        []byte
+	reclaims       bool
 
 	mu     sync.Mutex
 	calls  int
@@ -102,7 +103,7 @@ func (m *move) arrive(breaks func(call, host int) (before, after bool)) (hasWitn
 	m.calls, m.breaks = 0, breaks
 	m.mu.Unlock()
 	memory := make([]byte, len(witness))
-	err := handover.Arrive(m.Context(), m.target, heir, memory, true)
+	err := handover.Arrive(m.Context(), m.target, heir, memory, handover.Terms{SaysServing: true, Reclaims: m.reclaims})
 	return bytes.Equal(memory, witness), err
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
@@ -29,12 +28,19 @@ const copiesAtOnce = 3
 type heir struct {
 	*deploy.Cluster
 	deploy.Host
+	Terms
 	client *admin.Client
 }
 
+// Terms is what an attempt to arrive goes by, beside the cluster file.
+type Terms struct {
+	SaysServing bool // the design's nodes report that they serve
+	// Reclaims has a Rebuilding heir start on its parent's kept copy, and not on an empty disk. It gets no witness.
+	Reclaims bool
+}
+
 // Arrive gives nil once a host may boot, and otherwise says what it waits for. It copies a witness that it gets into the host's.
-// saysServing is whether the design's nodes report that they serve.
-func Arrive(ctx context.Context, c *deploy.Cluster, host int, witness []byte, saysServing bool) error {
+func Arrive(ctx context.Context, c *deploy.Cluster, host int, witness []byte, terms Terms) error {
 	dir := c.DataDir(host)
 	arrived := filepath.Join(dir, "arrived")
 	files, missing := os.ReadDir(arrived)
@@ -47,11 +53,12 @@ func Arrive(ctx context.Context, c *deploy.Cluster, host int, witness []byte, sa
 	}
 	client.KeepConnections()
 	defer client.Close()
-	h := heir{c, c.Hosts[host], client}
+	terms.Reclaims = terms.Reclaims && c.Hosts[host].Stage == placement.Rebuilding
+	h := heir{c, c.Hosts[host], terms, client}
 	if missing != nil {
 		if err := h.fence(ctx); err != nil {
 			return err
-		} else if err := h.requireServing(ctx, saysServing); err != nil {
+		} else if err := h.requireServing(ctx); err != nil {
 			return err
 		} else if err := h.copyParcel(ctx, filepath.Join(dir, "arriving"), arrived); err != nil {
 			return fmt.Errorf("it has yet to get its nodes' data from machine %s: %w", c.Hosts[h.Parent].Machine, err)
@@ -99,9 +106,9 @@ func (h heir) fence(ctx context.Context) error {
 }
 
 // requireServing keeps a blank node out of a group that waits, which it could open without writes that only the dead disk has.
-func (h heir) requireServing(ctx context.Context, saysServing bool) error {
+func (h heir) requireServing(ctx context.Context) error {
 	waiver := filepath.Join(h.DataDir(h.Host.ID), "start-blank")
-	if _, err := os.Stat(waiver); err == nil || h.Stage != placement.Rebuilding || !saysServing {
+	if _, err := os.Stat(waiver); err == nil || h.Stage != placement.Rebuilding || !h.SaysServing || h.Reclaims {
 		return nil
 	}
 	var serving sync.Map // by group
@@ -125,15 +132,17 @@ func (h heir) requireServing(ctx context.Context, saysServing bool) error {
 	return nil
 }
 
-// copyParcel makes a folder with the parcel's files, by way of another. It has none if the heir is Rebuilding,
+// copyParcel makes a folder with the parcel's files, by way of another. It has none if the heir is to start blank,
 // if the parent had lost its disk, or if the heir has lost its own since it took them.
 func (h heir) copyParcel(ctx context.Context, draft, whole string) error {
 	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
 		return err
+	} else if h.Reclaims {
+		return h.copyKept(ctx, draft, whole)
 	} else if h.Stage == placement.Rebuilding {
 		return rename(draft, whole)
 	}
-	data := mirror.DataOf(mirror.FilesAt(ctx, h.client, []int{h.Parent}), h.Parent)
+	data := dataOf(ctx, h.client, h.Parent)
 	parcel := path.Join(parcelsFolder, strconv.Itoa(h.Host.ID))
 	if _, err := fs.Stat(data, parcel); errors.Is(err, fs.ErrNotExist) {
 		_, err := h.client.Exchange(ctx, h.Parent, h.Roster())
@@ -146,6 +155,29 @@ func (h heir) copyParcel(ctx context.Context, draft, whole string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	return copyFiles(log, files, draft, whole)
+}
+
+// copyKept is copyParcel for an heir that Reclaims. The parent keeps its copy.
+func (h heir) copyKept(ctx context.Context, draft, whole string) error {
+	dir := h.DataDir(h.Host.ID)
+	if own, err := os.ReadDir(dir); err != nil {
+		return err
+	} else if slices.ContainsFunc(own, func(e fs.DirEntry) bool { return wal.Owns(e.Name()) }) {
+		return fmt.Errorf("%s has a log already", dir)
+	}
+	log, err := Kept(ctx, h.client, h.Host)
+	if err != nil {
+		return err
+	}
+	files, err := fs.ReadDir(log, ".")
+	if err := errors.Join(err, deploy.WriteFile(filepath.Join(draft, reclaimedFile), nil, 0o600)); err != nil {
+		return err
+	}
+	return copyFiles(log, files, draft, whole)
+}
+
+func copyFiles(log fs.FS, files []fs.DirEntry, draft, whole string) error {
 	var copies errgroup.Group
 	copies.SetLimit(copiesAtOnce)
 	for _, f := range files {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/handover"
 	"instep/internal/engine/process/placement"
 )
 
@@ -104,7 +105,7 @@ func (m Machine) keepUntilClosed(ctx, open context.Context, host int, args []str
 	}
 	if ctx.Err() != nil {
 		return
-	} else if err := m.clearAway(ctx, host); err != nil {
+	} else if err := m.clearAway(ctx, host, log); err != nil {
 		log.Warn("cannot delete the files of a host whose nodes have moved", "host", host, "reason", err)
 	}
 }
@@ -141,12 +142,15 @@ func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Lo
 	}
 }
 
-// clearAway stops a closed host, and deletes its files but for its messages.
-func (m Machine) clearAway(ctx context.Context, host int) error {
+// clearAway stops a closed host, and deletes its files but for its messages, and for data that it has not handed over.
+func (m Machine) clearAway(ctx context.Context, host int, log *slog.Logger) error {
 	if err := m.Stop(ctx, Halt, HostLock(host)); err != nil {
 		return err
 	}
-	err := os.RemoveAll(m.DataDir(host))
+	kept, err := (&handover.Parent{Cluster: m.Current(), ID: host}).ClearAway()
+	if kept != nil {
+		log.Warn(handover.KeptMessage, "folders", kept)
+	}
 	for _, dir := range []string{m.WitnessDir(), filepath.Join(m.Dir, "run")} {
 		names, _ := fs.Glob(os.DirFS(dir), HostLock(host)+".*") // the pattern is well formed
 		for _, name := range names {

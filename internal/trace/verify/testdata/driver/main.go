@@ -88,7 +88,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		options.Retain = 640 << 10
 	case "groups":
 		plan.Groups = 4
-	case "relay":
+	case "relay", "relay-long", "relay-before", "relay-fenced-before", "relay-wipe", "relay-power", "relay-rollback":
 		design, plan.Groups, plan.Layout, plan.Hosts = relay.Design, 2, deploy.NodeLayout, 0
 	}
 	file, err := deploy.Place(plan)
@@ -100,6 +100,9 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	keepsReceipts := strings.Contains(scenario, "receipt")
 	c := sim.NewWorld(1).NewCluster(file, func(cfg *host.Config) {
 		cfg.Design, cfg.Options, cfg.Log = design, options, slog.New(slog.DiscardHandler)
+		if scenario == "relay-long" && cfg.Host == file.Group(1)[0].Host {
+			cfg.Retain = 320 << 10
+		}
 		if isUpgraded[cfg.Host] {
 			cfg.Design = &next
 		}
@@ -148,6 +151,27 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	case "fifo", "zoo", "fence-before":
 	case "relay":
 		restart(first, first.Kill)
+	case "relay-long":
+		c.Run(22 * time.Second)
+	case "relay-fenced-before":
+		// The machine that "relay-wipe" replaces runs on, and the others refuse it.
+		pass()
+		for other := range c.Machines {
+			c.Cut(file.Group(1)[0].Host, other, true)
+			c.Cut(other, file.Group(1)[0].Host, true)
+		}
+		c.Run(time.Second)
+	case "relay-before", "relay-wipe", "relay-power", "relay-rollback":
+		sender := c.Machines[file.Group(1)[0].Host]
+		old := sender.Disk.Copy()
+		pass()
+		if end := map[string]func(){
+			"relay-wipe":     func() { sender.Kill(); sender.Disk.Restore(nil) },
+			"relay-rollback": func() { sender.Kill(); sender.Disk.Restore(old) },
+			"relay-power":    sender.PowerCut,
+		}[scenario]; end != nil {
+			restart(sender, end)
+		}
 	case "fence-brief":
 		restart(third, func() { third.PowerCut(); c.Run(700 * time.Millisecond) })
 	case "fifo-cut":

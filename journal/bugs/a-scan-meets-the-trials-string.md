@@ -1,0 +1,12 @@
+# A scan of a machine's strings meets one that the trial put there
+
+**Found by** a tester of [the refusal of foreign strings](a-string-of-another-slot-reads-as-absent.md), with 18 small machines.
+
+**How it shows.** A machine stores only integers, and counts `{k \in DOMAIN s.strings : ToInt(s.strings[k]) > 0 /\ ClusterSlot(k) = ClusterSlot(c.key)}`.
+`build` refuses it with `expected the text of an integer, but the value is "{k}"`. No command stores that value.
+
+**Cause.** `Trial.tla` marks `s.strings` with an entry that holds the command's key, and a scan sees that entry.
+
+**Workaround.** Test the slot first. That is also needed in `HasString(s, other) /\ ClusterSlot(other) = ClusterSlot(c.key)`, whose refusal does name the read.
+
+**Test.** `TestAScanMayUseAValueBeforeItTestsTheSlot`, in `internal/selftest/machines`.
