@@ -305,12 +305,13 @@ func TestAMachineThatAFullStopWaitsForIsReplaced(t *testing.T) {
 	fresh := must(Open(dir))
 	t.Cleanup(func() { _ = fresh.Remove(context.Background()) })
 	noError(t, fresh.AcceptLoss(1))
+	f.awaitRoles("waiting", RoleDown)
+	_, next := f.versions().UnderWay()
+	// The new machine starts as the later version, so the first host goes on by itself.
 	supervise(fresh, "m1")
-	f.awaitRoles("waiting", RoleRunning)
+	f.awaitRoles(RoleRunning, RoleRunning)
 	noError(t, f.stopFor(t.Context(), "v2", nil))
-	if mode := f.ask(0, "off"); mode != "on" {
-		t.Errorf("the node that waited has the mode %q", mode)
-	}
+	f.requireServes(next, "on", "off")
 }
 
 func TestTwoUpgradesThatHaveBegunCanBeUndone(t *testing.T) {
