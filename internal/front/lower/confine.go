@@ -48,6 +48,7 @@ func (b *stepBuilder) guard(n *node, rest []*node, after string) {
 	if c.variable != nil && c.variable.Confined {
 		b.refuseOthers(*c, body)
 	}
+	b.refuseFalseExits(exit, body, false)
 	body, _ = b.untilExit(exit, body)
 	b.out = append(b.out, body...)
 	b.jump(n.Pos, after)

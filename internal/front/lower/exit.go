@@ -3,11 +3,13 @@ package lower
 import (
 	"slices"
 
+	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 )
 
 // earlyExit is the way out of a block that may end before its last statement.
 type earlyExit struct {
+	call  *node            // which begins the block
 	flag  place            // which says that it has
 	tests map[ir.Stmt]bool // the statements that set the flag
 }
@@ -27,7 +29,7 @@ func (b *stepBuilder) beginEarlyExit(n *node, rest []*node) (exit earlyExit, ok 
 		return exit, false
 	}
 	b.assign(t.place, n.Pos, boolean(n.Pos, false))
-	return earlyExit{t.place, map[ir.Stmt]bool{}}, true
+	return earlyExit{n, t.place, map[ir.Stmt]bool{}}, true
 }
 
 // exitUnless gives a test that sets the flag if a condition is false.
@@ -63,4 +65,36 @@ func (b *stepBuilder) untilExit(exit earlyExit, body []ir.Stmt) (guarded []ir.St
 		break
 	}
 	return body, hasTest
+}
+
+// refuseFalseExits refuses each statement of the block that may set the flag while more of the block is to come.
+// untilExit would take that for the block's end, but only at its next test. isFollowed says that more comes after body.
+func (b *stepBuilder) refuseFalseExits(exit earlyExit, body []ir.Stmt, isFollowed bool) {
+	if !b.l.opts.Vet {
+		return
+	}
+	isClear := op(ir.OpNot, exit.call.Pos, b.l.load(exit.flag, exit.call.Pos, b.actor))
+	for _, s := range slices.Backward(body) {
+		if set, ok := s.(*ir.Assign); ok && isFollowed && set.Var == exit.flag.Var && !ir.Same(set.Value, boolean(set.Pos, false)) {
+			b.l.errorf(set.Pos, "this may set `%s`, the flag of a `%s` whose block goes on, and a node would skip some of that block", set.Var.Short, exit.call.Name.Text).
+				Notef(exit.call.Pos, "the block begins here").
+				Notef(diag.Pos{}, "give each `Try` and each `Confine` a variable of its own, and combine them after the block")
+		}
+		_, repeats := s.(*ir.For)
+		endsBlock := slices.ContainsFunc(b.confined, func(c confinement) bool { return c.exit.tests[s] })
+		for _, list := range ir.Blocks(s) {
+			if !endsBlock {
+				b.refuseFalseExits(exit, *list, isFollowed || repeats && !runsOnlyIf(isClear, *list...))
+			}
+		}
+		isFollowed = isFollowed || !runsOnlyIf(isClear, s)
+	}
+}
+
+// runsOnlyIf reports whether each of the statements is an `if` of just that condition, with no `else`.
+func runsOnlyIf(cond *ir.Expr, body ...ir.Stmt) bool {
+	return !slices.ContainsFunc(body, func(s ir.Stmt) bool {
+		test, ok := s.(*ir.If)
+		return !ok || len(test.Else) > 0 || !ir.Same(test.Cond, cond)
+	})
 }

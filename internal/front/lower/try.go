@@ -35,6 +35,7 @@ func (b *stepBuilder) try(n *node, rest []*node, after string) {
 		return
 	}
 	body := b.collect(func() { b.list(rest, "") })
+	b.refuseFalseExits(exit, body, false)
 	if b.l.opts.Contain {
 		body, _ = b.untilExit(exit, b.tested(n, exit, body))
 	}
