@@ -24,7 +24,7 @@ var recordRelease = flag.Bool("record-release", false, "add this release's clust
 var checkReleases = flag.Bool("check-releases", false, "bring today's store to the last release's folder without --unchecked")
 
 // judgedRelease is the one from whose store the change to today's passes its check.
-const judgedRelease = "271c1f22.tar.gz"
+const judgedRelease = "0.5.0.tar.gz"
 
 // What each release's folder holds: accounts, and one payment made under ONCE.
 const keptAccounts, payment = 200, 25

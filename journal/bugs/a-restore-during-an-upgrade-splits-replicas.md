@@ -14,5 +14,5 @@ Two more faults would have kept the check from passing:
 **Fix.** `restore` is one of the store's `LaterOps`, and `instep restore` waits while a group says that it is not enabled.
 To hold back only the new steps would let a restore stop a cluster that it cannot then load. The mixed model knows a port's backup, and the search skips operators that read no variable.
 
-**Test.** `TestARestoreWaitsUntilNoNodeRunsTheLastRelease`, `TestARestoreWaitsUntilItIsEnabled` and `TestAGatewayMakesOnlyTheStepsOfARestoreThatItDeclares`.
+**Test.** `TestARestoreWaitsUntilNoNodeRunsTheFourthRelease`, `TestARestoreWaitsUntilItIsEnabled` and `TestAGatewayMakesOnlyTheStepsOfARestoreThatItDeclares`.
 The search of `moving.cfg` passes, but its walks have changed, and at the default effort they also pass without `LaterOps`. On the real nodes, the restore now exits with 3, and is right after the upgrade.

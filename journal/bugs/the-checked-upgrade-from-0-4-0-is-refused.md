@@ -5,7 +5,7 @@
 
 | Cause | Fix | Test |
 | --- | --- | --- |
-| A model's client sent a numbered write to an old node, which took it for `ONCE` with the ticket -1. No gateway of 0.4.0 makes that. But a new command was known only by a literal of its own, and `NUMBERED` has none. | An old node gets no request that fits a new command, with a number that no old command can put in that field. | `TestOldNodesGetOnlyTheNumbersThatTheirCommandsMake`, `TestNewNodesGetTheNewNumbers`, `TestTheLastReleaseIsSentNoNumberedWrite` |
+| A model's client sent a numbered write to an old node, which took it for `ONCE` with the ticket -1. No gateway of 0.4.0 makes that. But a new command was known only by a literal of its own, and `NUMBERED` has none. | An old node gets no request that fits a new command, with a number that no old command can put in that field. | `TestOldNodesGetOnlyTheNumbersThatTheirCommandsMake`, `TestNewNodesGetTheNewNumbers`, `TestTheFourthReleaseIsSentNoNumberedWrite` |
 | Four checks of `Laws.tla`, `Exchange.tla` and `Payments.tla` gave "no model of both versions". | They have no nodes, so they are left out, with a note. A check with nodes whose module the old version lacks is still `incomplete`. | `TestEveryConfigurationMustBeJudged` |
 | The searches with deployed values gave `InMixedModel` its deployed value too. | It is `TRUE` at every scale. | `TestInMixedModelIsTrueAtEveryScale` |
 

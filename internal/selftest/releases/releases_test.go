@@ -38,14 +38,30 @@ func store(t *testing.T, dir string) mixed.Version {
 	return mixed.Version{Project: p, Schema: built.Schema, Constants: built.Constants}
 }
 
-func released(t *testing.T) mixed.Version {
+// These name the saved clusters of the last release, which is commit 77c29e51, and of 0.4.0.
+const last, fourth = "0.5.0", "271c1f22"
+
+func released(t *testing.T, name string) mixed.Version {
 	dir := t.TempDir()
-	must(t, exec.Command("tar", "-xzf", "../../../e2e/testdata/releases/271c1f22.tar.gz", "-C", dir, "--no-same-owner", "./design").Run())
+	must(t, exec.Command("tar", "-xzf", "../../../e2e/testdata/releases/"+name+".tar.gz", "-C", dir, "--no-same-owner", "./design").Run())
 	return store(t, filepath.Join(dir, "design"))
 }
 
+// fromTheFourth gives the store of 0.4.0, and today's once an operator has accepted its edits since then.
+func fromTheFourth(t *testing.T) (old, next mixed.Version) {
+	old, next = released(t, fourth), store(t, today)
+	for _, way := range [][2]mixed.Version{{old, next}, {next, old}} {
+		edits, err := mixed.Edits(way[0], way[1])
+		must(t, err)
+		for _, e := range edits {
+			next.Project.Waivers = append(next.Project.Waivers, project.Waiver{Name: project.EditsWaiver + e.ID})
+		}
+	}
+	return old, next
+}
+
 func TestTheStoreAcceptsItsEditsSinceTheLastRelease(t *testing.T) {
-	old, next := released(t), store(t, today)
+	old, next := released(t, last), store(t, today)
 	for _, way := range [][2]mixed.Version{{old, next}, {next, old}} {
 		edits, err := mixed.Edits(way[0], way[1])
 		must(t, err)
@@ -56,7 +72,7 @@ func TestTheStoreAcceptsItsEditsSinceTheLastRelease(t *testing.T) {
 }
 
 // Without this, the mixed model of moving.cfg has a node of that release skip the rows that a restore loads.
-func TestARestoreWaitsUntilNoNodeRunsTheLastRelease(t *testing.T) {
+func TestARestoreWaitsUntilNoNodeRunsTheFourthRelease(t *testing.T) {
 	p, err := project.Open(today)
 	must(t, err)
 	const lastLevel, ownLevel = "Edition", "Level"
@@ -72,14 +88,17 @@ func TestTheUpgradeAndTheWayBackPassTheirChecks(t *testing.T) {
 	if !*upgrades {
 		t.Skip("it runs with -upgrades")
 	}
-	old, next := released(t), store(t, today)
-	t.Run("forward", func(t *testing.T) {
-		report, err := mixed.Check(t.Context(), old, next, mixed.Options{Effort: *effort})
-		if must(t, err); report.Verdict != explore.OK {
-			t.Errorf("the check gives %s", report.Result)
-		}
-	})
-	t.Run("back", func(t *testing.T) { checkTheWayBack(t, next, old, *effort) })
+	old, next := released(t, last), store(t, today)
+	for name, way := range map[string][2]mixed.Version{"forward": {old, next}, "back": {next, old}} {
+		t.Run(name, func(t *testing.T) {
+			o := mixed.Options{Effort: *effort}
+			o.Progress = func(line string) { t.Log(line) }
+			report, err := mixed.Check(t.Context(), way[0], way[1], o)
+			if must(t, err); report.Verdict != explore.OK {
+				t.Errorf("the check gives %s", report.Result)
+			}
+		})
+	}
 }
 
 func checkTheWayBack(t *testing.T, from, to mixed.Version, effort float64) {
@@ -95,14 +114,14 @@ func checkTheWayBack(t *testing.T, from, to mixed.Version, effort float64) {
 }
 
 func TestTheWayBackKnowsWhereRequestsWait(t *testing.T) {
-	old := released(t)
+	old, next := fromTheFourth(t)
 	old.Project.Checks = slices.DeleteFunc(old.Project.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "claim.cfg" })
-	checkTheWayBack(t, store(t, today), old, 0.02)
+	checkTheWayBack(t, next, old, 0.02)
 }
 
 // The checks with modules of their own stay too: that release lacks them, but they have no nodes.
-func TestTheLastReleaseIsSentNoNumberedWrite(t *testing.T) {
-	old, next := released(t), store(t, today)
+func TestTheFourthReleaseIsSentNoNumberedWrite(t *testing.T) {
+	old, next := fromTheFourth(t)
 	next.Project.Checks = slices.DeleteFunc(next.Project.Checks, func(c project.Check) bool {
 		return filepath.Base(c.Config) != "lowered.cfg" && c.Module == ""
 	})
@@ -113,8 +132,8 @@ func TestTheLastReleaseIsSentNoNumberedWrite(t *testing.T) {
 }
 
 // journal/bugs/trust-during-an-upgrade-leaves-a-row-out.md says why this is harmless.
-func TestTheLastReleaseMayMissTheRowThatTrustMakes(t *testing.T) {
-	old, next := released(t), store(t, today)
+func TestTheFourthReleaseMayMissTheRowThatTrustMakes(t *testing.T) {
+	old, next := fromTheFourth(t)
 	next.Project.Checks = slices.DeleteFunc(next.Project.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "blank.cfg" })
 	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01})
 	if must(t, err); report.Verdict != explore.OK {
