@@ -90,7 +90,11 @@ func (c *restoreCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return out.transferError(err, advice)
 	}
-	return out.Result(transferred{notice{"ok", fmt.Sprintf("Restored %s from %s.", diag.Count(int(result.Keys), "key"), c.File)}, result})
+	text := fmt.Sprintf("Restored %s from %s.", diag.Count(int(result.Keys), "key"), c.File)
+	if result.Unsettled {
+		text += " Messages between groups are still under way: those of new requests, or some that follow from the file's."
+	}
+	return out.Result(transferred{notice{"ok", text}, result})
 }
 
 // transferred is the result of either.
@@ -123,6 +127,9 @@ func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Opti
 		asking, cancel := context.WithTimeout(ctx, f.Timeout)
 		defer cancel()
 		return deploy.AsUser(func() ([]string, error) { return folder.Migrations(asking) })
+	}
+	if err := folder.DescribeData(ctx, report.Design, &o); err != nil { // a backup must be possible all the same
+		out.Progress("note: the shapes of the cluster's tables are not known: %v", err)
 	}
 	return o, port.Restores, nil
 }

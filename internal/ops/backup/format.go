@@ -53,6 +53,8 @@ type header struct {
 	OneMoment bool `json:"one_moment,omitempty"`
 	// Migrations names those that have rewritten the data. It is nil if that is not known.
 	Migrations []string `json:"migrations,omitzero"`
+	// Tables gives the shape of each table's rows, as far as that is known.
+	Tables map[string]string `json:"tables,omitempty"`
 }
 
 // part begins the records of one group. A restore does not need its fields.
@@ -114,7 +116,7 @@ func (r record) isExpiry() bool {
 }
 
 // isMalformed reports whether the record is a row that would stop the nodes that load it.
-// One that is no expiry packs a place and its content, and a place packs a table, the key, and perhaps more.
+// One that is no expiry packs a place and its content, and a place packs a table, the key, and perhaps more. An alarm's has its op.
 func (r record) isMalformed() bool {
 	if !r.isRow() || r.isExpiry() {
 		return false
@@ -124,7 +126,13 @@ func (r record) isMalformed() bool {
 		return true
 	}
 	place := unpack(row[0])
-	return len(place) < 2 || !bytes.Equal(place[1], r.key())
+	return len(place) < 2 || !bytes.Equal(place[1], r.key()) || string(place[0]) == alarmTable && len(place) < 3
+}
+
+// isMessage reports whether the record packs an op, its own key, and perhaps more.
+func (r record) isMessage() bool {
+	words := unpack(r.value())
+	return !r.isRow() && len(words) >= 2 && bytes.Equal(words[1], r.key())
 }
 
 // unpack gives the words that data.Pack has joined, or nil for other bytes.

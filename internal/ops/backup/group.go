@@ -32,6 +32,12 @@ type Options struct {
 	Migrations func(context.Context) ([]string, error)
 	// Stated is the migrations that a file's data has been through, by the operator's word. It is nil without that.
 	Stated []string
+	// Abilities says what the cluster's design can take, and Tables gives the shape of each table that it has or had.
+	// They are nil if that is not known.
+	Abilities *Abilities
+	Tables    map[string]string
+	// KeepTables makes the cluster remember further shapes.
+	KeepTables func(map[string]string) error
 	// Patience is how long a group may go without answering.
 	Patience time.Duration
 	// Progress shows a line.
@@ -46,6 +52,8 @@ type Result struct {
 	Bytes int64 `json:"bytes"` // of the file
 	// Messages counts those that were under way between groups.
 	Messages int64 `json:"messages,omitempty"`
+	// Unsettled says that messages were still under way when a restore had waited for them as long as it may.
+	Unsettled bool `json:"unsettled,omitempty"`
 	// Strays counts a backup's keys that lay in a group which does not own their slot, and Stray is one of them.
 	Strays int64  `json:"strays,omitempty"`
 	Stray  string `json:"stray,omitempty"`

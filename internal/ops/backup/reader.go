@@ -27,6 +27,7 @@ type reader struct {
 	keys, expiries int64
 	messageCount   int64
 	time           int64 // that of the last frame
+	contents       Contents
 	// parts has the data frames of each part.
 	parts     [][]place
 	messages  []place
@@ -60,6 +61,7 @@ func open(ctx context.Context, name string, m *meter) (*reader, error) {
 }
 
 func (r *reader) check(ctx context.Context, m *meter) (err error) {
+	r.contents = newContents()
 	first := make([]byte, len(magic))
 	if _, err := r.file.ReadAt(first, 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -132,7 +134,7 @@ func (r *reader) take(offset int64) (err error) {
 		err = r.takeRecords(last, payload)
 	case kind == messageFrame:
 		r.messages = append(r.messages, place{0, offset, [frameTail]byte(checksumOf(r.frame))})
-		err = eachRecord(payload, func(record) { r.messageCount++ })
+		err = r.takeMessages(payload)
 	case kind == endFrame:
 		err = r.checkEnd(offset)
 	default:
@@ -154,6 +156,22 @@ func (r *reader) takeRecords(part int, payload []byte) error {
 		} else if malformed == nil && entry.isMalformed() {
 			malformed = fmt.Errorf("the key %.100q has the row %.40q, which is neither an expiry, "+
 				"in whole milliseconds such as 4000000000000, nor a row of a table", entry.key(), entry.value())
+		}
+		if malformed == nil {
+			r.contents.addRecord(entry)
+		}
+	})
+	return errors.Join(err, malformed)
+}
+
+func (r *reader) takeMessages(payload []byte) error {
+	var malformed error
+	err := eachRecord(payload, func(entry record) {
+		r.messageCount++
+		if entry.isMessage() {
+			r.contents.addMessage(entry)
+		} else if malformed == nil {
+			malformed = fmt.Errorf("the key %.100q has the message %.40q, which does not pack an op and that key", entry.key(), entry.value())
 		}
 	})
 	return errors.Join(err, malformed)

@@ -60,9 +60,15 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 		return result, err
 	} else if err := r.requireMigrations(r.migrations, o.Stated); err != nil {
 		return result, err
+	} else if err := r.requireFit(o); err != nil {
+		return result, err
 	}
 	for try := range maxOvertakings {
-		if err := r.restore(ctx); !errors.Is(err, errOvertaken) {
+		if err := r.restore(ctx); err == nil && r.messageCount > 0 {
+			atRest, err := r.awaitRest(ctx)
+			result.Unsettled = !atRest
+			return result, err
+		} else if !errors.Is(err, errOvertaken) {
 			return result, err
 		}
 		// Restores of different files that overtake each other must fall out of step.
@@ -76,12 +82,17 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 // restore makes one attempt. An empty group takes any new claim, so of two restores at once each may get some groups.
 // Neither loads a key until it has seen that all are its own, so only one run ever has keys.
 func (r *restorer) restore(ctx context.Context) error {
-	states, err := statesOf(ctx, r.groups)
+	states, err := r.steadyStates(ctx)
 	if err != nil {
 		return err
 	}
 	if done, err := r.chooseRun(ctx, states); done || err != nil {
 		return err
+	}
+	if strange := r.strangeTables(r.groups[0].Tables); len(strange) > 0 {
+		if err := r.groups[0].KeepTables(strange); err != nil {
+			return err
+		}
 	}
 	loaded, err := r.claim(ctx)
 	if err != nil {
@@ -102,6 +113,16 @@ func (r *restorer) restore(ctx context.Context) error {
 		_, err := g.ask(ctx, finish...)
 		return err
 	}))
+}
+
+// steadyStates asks until two rounds agree on each group's run. One round may see a group before another restore, and a second after it.
+func (r *restorer) steadyStates(ctx context.Context) (states []state, err error) {
+	for before := states; ; before = states {
+		states, err = statesOf(ctx, r.groups)
+		if err != nil || slices.EqualFunc(before, states, func(a, b state) bool { return a.run == b.run && a.loading == b.loading }) {
+			return states, err
+		}
+	}
 }
 
 func (r *restorer) isOfFile(s state) bool { return strings.HasPrefix(s.run, r.id()) }

@@ -29,6 +29,7 @@ type fakeGroup struct {
 	loading bool
 	loaded  int
 	waits   int // how many claims it will refuse as not enabled
+	routes  func() string
 	// turn, if set, is called before a request, and its result after it.
 	turn func(words []string) (done func())
 }
@@ -49,6 +50,8 @@ func (g *fakeGroup) answer(words []string) []byte {
 	case command == declare.StateCommand:
 		phase := map[bool]string{true: "loading", false: "serving"}[g.loading]
 		return resp.AppendCommand(nil, []string{strconv.Itoa(len(g.data)), "0", g.run, phase})
+	case command == declare.RoutesCommand:
+		return resp.AppendCommand(nil, []string{g.routes(), ""})
 	case command == declare.PageCommand && !g.loading:
 		page := []string{"0"}
 		for key, value := range g.data {
@@ -67,6 +70,8 @@ func (g *fakeGroup) answer(words []string) []byte {
 			g.data[pair[0]] = pair[1]
 			g.loaded++
 		}
+	case g.loading && (command == declare.RowsCommand || command == declare.MessagesCommand):
+		g.loaded += len(words[3:]) / 2
 	case command == declare.FinishCommand:
 		g.loading = false
 	case g.loading && command == declare.CancelCommand && g.loaded == 0:

@@ -5,7 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/admin"
@@ -23,10 +26,53 @@ func enabledAt(v *version, level int64) (names []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range enabled.Items() {
-		names = append(names, name.Text())
+	return textsOf(enabled), nil
+}
+
+// requireNewNames refuses two versions if one holds back, by a name in its NewCommands, an op that the other always runs.
+// Their replicas would differ in an entry that has it, even across a full stop.
+func requireNewNames(source, target *version) error {
+	earlier, later, hint := source, target, "give the change a name of its own"
+	if later.Schema.Level < earlier.Schema.Level {
+		earlier, later, hint = later, earlier, "keep that name in NewCommands, and undo the change behind a further one"
 	}
-	return names, nil
+	if earlier.Schema.Level == later.Schema.Level || !later.IsOnLibrary() {
+		return nil
+	}
+	names, err := enabledAt(later, later.Schema.Level)
+	if err != nil {
+		return err
+	}
+	abilities, err := earlier.abilities()
+	if err != nil {
+		return err
+	}
+	shared, _ := enabledAt(earlier, earlier.Schema.Level) // an early store has no such list
+	own := abilities[earlier.Schema.Level]
+	internal := slices.Concat(own.AlarmOps, own.MessageOps, []string{"join", "refused"})
+	for _, name := range names {
+		if !slices.Contains(shared, name) && (earlier.requests(name) || slices.Contains(internal, name) || strings.HasPrefix(name, "_")) {
+			return fmt.Errorf("nothing was changed: one version lists %q in NewCommands, and the other already runs an op of that name, "+
+				"so their replicas would differ\n    hint: %s", name, hint)
+		}
+	}
+	return nil
+}
+
+// requests reports whether a declared command has an op, as its own or as one that it wraps.
+func (v *version) requests(op string) bool {
+	quoted := regexp.QuoteMeta(strconv.Quote(op))
+	if !slices.Contains(v.Schema.Symbols, schema.Literal{Text: op}) { // then an argument that spells it is only text
+		quoted = `\bop\s*\|->\s*` + quoted
+	}
+	has := regexp.MustCompile(quoted)
+	for _, port := range v.Project.Resources {
+		backup, _ := port.Backup.Commands() // the version has been built, so they are valid
+		if slices.ContainsFunc(slices.Concat(port.Commands, backup), func(c declare.Command) bool { return has.MatchString(c.Request) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // commandConflict says how two versions differ in what they mean by the highest level that both know, if they do.
@@ -45,7 +91,8 @@ func commandConflict(source, target *version) (string, error) {
 		return "", err
 	}
 	return fmt.Sprintf("level %d stands for the added commands %q in the cluster's design, and for %q in this one\n"+
-		"    hint: keep each command in its place in NewCommands, and drop only the last ones, in an upgrade of their own", shared, before, after), nil
+		"    hint: keep each command in its place in NewCommands, and drop only the last ones, in an upgrade of their own;\n"+
+		"    a design of 0.5.0 with eight or more must set the constant FixEdition above their number", shared, before, after), nil
 }
 
 // keepCommands refuses to run two versions side by side that are known to have such a conflict.
@@ -92,6 +139,11 @@ func levelOf(n Node) (level int64, counts bool) {
 	return level, counts
 }
 
+func isAbove(n Node, level int64) bool {
+	own, _ := levelOf(n)
+	return own > level
+}
+
 // awaitsLevel reports whether a node's design knows features that the node does not use yet.
 func (s *Status) awaitsLevel(n Node) bool {
 	level, counts := levelOf(n)
@@ -104,24 +156,26 @@ func (r *roller) lowersLevel() bool { return r.target.Schema.Level < r.source.Sc
 func (r *roller) usesHigherLevel(s *Status, host int) bool {
 	groups := r.GroupsOn(host)
 	return r.lowersLevel() && slices.ContainsFunc(s.Nodes, func(n Node) bool {
-		level, _ := levelOf(n)
-		return level > r.target.Schema.Level && slices.Contains(groups, n.Group)
+		return isAbove(n, r.target.Schema.Level) && slices.Contains(groups, n.Group)
 	})
 }
 
-// limitLevels tells each process, once, to offer no more than the target's level. That also lifts the limit of a reversal that was given up.
-func (r *roller) limitLevels(ctx context.Context, s *Status) {
-	hosts := slices.DeleteFunc(r.HostIDs(), func(host int) bool {
-		report := s.reports[host]
-		runs := r.source
-		if report != nil && report.Design == r.target.hash() {
-			runs = r.target
+// limitLevels tells each process, once, to offer no more than a level, and gives the hosts that had not been told.
+// That also lifts the limit of a reversal that was given up.
+func (r *roller) limitLevels(ctx context.Context, s *Status, level int64) (hosts []int) {
+	known := func(host int) int64 {
+		if r.hasTarget(s, host) {
+			return r.target.Schema.Level
 		}
-		return report == nil || runs.Schema.Level == 0 || report.Started.Equal(r.limited[host])
+		return r.source.Schema.Level
+	}
+	hosts = slices.DeleteFunc(r.HostIDs(), func(host int) bool {
+		report := s.reports[host]
+		return report == nil || known(host) == 0 || report.Started.Equal(r.limited[host])
 	})
 	failed := admin.Each(hosts, func(host int) error {
 		for _, n := range r.NodesOn(host) {
-			if _, err := r.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Limit, N: r.target.Schema.Level}); err != nil && s.Nodes[n.ID].Up() {
+			if _, err := r.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Limit, N: min(level, known(host))}); err != nil && s.Nodes[n.ID].Up() {
 				return err
 			}
 		}
@@ -132,4 +186,5 @@ func (r *roller) limitLevels(ctx context.Context, s *Status) {
 			r.limited[host] = s.reports[host].Started
 		}
 	}
+	return hosts
 }

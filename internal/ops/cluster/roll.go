@@ -28,6 +28,7 @@ type roller struct {
 	upgrade        versions.Upgrade
 	tool           *admin.Upload // the checker for the machines, or nil
 	toolSum        string
+	landings       []landing // where the way to the target gives up what data may need
 
 	prepared map[string]bool   // the machines that have both versions
 	changed  map[int]bool      // the hosts that have been told to change
@@ -83,6 +84,11 @@ func (r *roller) run(ctx context.Context) error {
 	// So if there is a refusal to undo, these were changed by a rolling upgrade.
 	if r.Stop && (s.isStopped() || r.versions().MayRunBeside(r.source.hash())) {
 		r.ahead = slices.DeleteFunc(r.HostIDs(), func(host int) bool { return !r.hasTarget(s, host) || s.waiting[host] != nil })
+	}
+	if !s.isStopped() { // or else it has been done
+		if err := r.descend(ctx, r.landings); err != nil {
+			return err
+		}
 	}
 	if err := r.renewTool(ctx, r.Tool); err != nil {
 		return err
@@ -206,7 +212,13 @@ func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
 	if err := errors.Join(r.prepareMachines(ctx, s), r.reviveHosts(), r.welcomeBack(ctx, s)); err != nil {
 		return false, err
 	}
-	r.limitLevels(ctx, s)
+	told := r.limitLevels(ctx, s, r.target.Schema.Level)
+	if len(r.landings) > 0 && r.lowersLevel() && !r.stopped && slices.ContainsFunc(told, func(host int) bool { return !r.hasTarget(s, host) }) {
+		// A host that restarts forgets its limit, so the level may have risen for a while.
+		last := r.landings[len(r.landings)-1]
+		last.above = last.level
+		return false, r.descend(ctx, []landing{last})
+	}
 	if !r.pinHosts(ctx, s) {
 		return false, nil
 	}
@@ -300,7 +312,8 @@ func (r *roller) prepareMachine(ctx context.Context, host int) error {
 		err = r.admin.Send(ctx, host, r.tool)
 	}
 	for _, bundle := range r.bundles {
-		if err == nil && (!slices.Contains(has.Stored, bundle.Schema.Hash) || bundle.Design[versions.InitialFile] != nil) {
+		mayHaveGrown := bundle.Design[versions.InitialFile] != nil || bundle.Design[shapesFile] != nil
+		if err == nil && (mayHaveGrown || !slices.Contains(has.Stored, bundle.Schema.Hash)) {
 			err = r.admin.Send(ctx, host, bundle.upload)
 		}
 	}
@@ -319,7 +332,7 @@ func (r *roller) reviveHosts() error {
 		if h := r.Hosts[host]; !r.Local() || h.Embedded || r.Forgetful(host) || r.Running(host) || mayBeStarting {
 			continue
 		}
-		if chosen := r.versions().Chosen(host); r.source != r.target && chosen.Refusal == "" && !r.lowersLevel() {
+		if chosen := r.versions().Chosen(host); len(r.bundles) > 0 && r.source != r.target && chosen.Refusal == "" && !r.lowersLevel() {
 			if err := r.versions().Choose(versions.Choice{Host: host, Hash: r.target.hash()}); err != nil {
 				return err
 			}
@@ -361,7 +374,7 @@ func (r *roller) welcomeBack(ctx context.Context, s *Status) error {
 func (r *roller) refused(ctx context.Context, c versions.Choice) error {
 	why := fmt.Sprintf("host %d keeps its design, since the new one cannot take over its data: %s", c.Host, c.Refusal)
 	if !r.Stop {
-		return fmt.Errorf("%s\nUndo the change with: %s", why, r.undoCommand())
+		return errors.Join(fmt.Errorf("%s\nUndo the change with: %s", why, r.undoCommand()), r.reopen(ctx))
 	} else if r.undoing {
 		return errors.New(why)
 	}
@@ -375,7 +388,7 @@ func (r *roller) refused(ctx context.Context, c versions.Choice) error {
 	if err != nil {
 		return &Unfinished{fmt.Sprintf("%s\nNot all the others have gone back: %v.\nUndo the change with: %s --stop", why, err, r.undoCommand())}
 	}
-	return errors.New(why)
+	return errors.Join(errors.New(why), r.reopen(ctx))
 }
 
 // undoCommand takes all hosts to the source again. During a reversal, --reverse would only go on with that.

@@ -1,23 +1,101 @@
 package cluster
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"instep/internal/compile/build"
+	"instep/internal/engine/process/deploy"
 	"instep/internal/front/diag"
+	"instep/internal/model/project"
 )
 
-// keepLayouts refuses a version that would read the stored rows of a table in another shape. To the schema, they are only bytes.
-func keepLayouts(source, target *version) error {
-	before, sourceErr := build.Layouts(build.Options{Project: source.Project, Lib: source.Lib})
-	after, targetErr := build.Layouts(build.Options{Project: target.Project, Lib: target.Lib})
+// To the schema, the rows of a table are only bytes, and they stay when a design without that table comes.
+// So a name keeps the shape that any of the cluster's versions, or a restored file, has given it.
+
+// shapesFile has the shapes of tables that a design lacks. In a cluster's folder, they are those of restored rows.
+// Among a version's sources they are those of earlier versions, which a machine that joins later does not get.
+const shapesFile = "tables.json"
+
+// keepLayouts refuses a version that would read the stored rows of a table in another shape.
+func (f *Folder) keepLayouts(source, target *version) error {
+	after, err := build.Layouts(build.Options{Project: target.Project, Lib: target.Lib})
+	if err != nil || len(after) == 0 {
+		return err
+	}
+	before, err := f.shapesUnder(source)
 	for _, name := range slices.Sorted(maps.Keys(after)) {
-		if old, isOld := before[name]; isOld && old.Text != after[name].Text {
-			return diag.Errorf(after[name].Pos, "nothing was changed: the cluster's table %q has the shape %s, and this would read it as %s", name, old.Text, after[name].Text).
+		if old, isOld := before[name]; isOld && old != after[name].Text {
+			return diag.Errorf(after[name].Pos, "nothing was changed: the cluster's table %q has the shape %s, and this would read it as %s", name, old, after[name].Text).
 				Notef(diag.Pos{}, "give the new shape a table of its own, and read the old table where that has no row")
 		}
 	}
-	return errors.Join(sourceErr, targetErr)
+	return err
+}
+
+// shapesUnder gives the shape of each table of which the cluster may have rows while it runs a version.
+func (f *Folder) shapesUnder(running *version) (map[string]string, error) {
+	shapes := map[string]string{}
+	if err := readShapes(f.Dir, shapes); err != nil || running.Project.Tables == "" {
+		return shapes, err
+	}
+	add := func(p *project.Project, lib []string) error {
+		layouts, err := build.Layouts(build.Options{Project: p, Lib: lib})
+		for name, layout := range layouts {
+			shapes[name] = layout.Text
+		}
+		return err
+	}
+	for _, hash := range f.versions().WithSources() {
+		if p, err := project.Open(f.VersionDesign(hash)); err == nil && hash != running.hash() {
+			_ = errors.Join(readShapes(p.Dir, shapes), add(p, nil)) // one that cannot be read was not stored whole, and so has never run
+		}
+	}
+	return shapes, errors.Join(readShapes(running.Project.Dir, shapes), add(running.Project, running.Lib))
+}
+
+// readShapes adds those of a folder's file, if it has one.
+func readShapes(dir string, shapes map[string]string) error {
+	name := filepath.Join(dir, shapesFile)
+	text, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	} else if err := json.Unmarshal(text, &shapes); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (f *Folder) noteShapes(shapes map[string]string) error {
+	if err := readShapes(f.Dir, shapes); err != nil {
+		return err
+	}
+	text, _ := json.Marshal(shapes) // its types cannot fail
+	return deploy.WriteFile(filepath.Join(f.Dir, shapesFile), text, 0o600)
+}
+
+// passShapesOn puts those of the tables that a target lacks among its sources.
+func (f *Folder) passShapesOn(source, target *version) error {
+	shapes, err := f.shapesUnder(source)
+	if err != nil || len(shapes) == 0 {
+		return err
+	}
+	own, err := build.Layouts(target.buildOptions())
+	maps.DeleteFunc(shapes, func(name, _ string) bool { return own[name].Text != "" })
+	if err != nil || len(shapes) == 0 {
+		return err
+	}
+	target.design[shapesFile], _ = json.Marshal(shapes) // its types cannot fail
+	if !f.versions().Has(target.hash()) {
+		return nil
+	}
+	return f.versions().KeepDesign(target.hash(), map[string][]byte{shapesFile: target.design[shapesFile]})
 }

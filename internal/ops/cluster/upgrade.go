@@ -148,12 +148,16 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 		result.Message = "No violation was found in the change from the old design to the new. Nothing was changed."
 		return result, nil
 	}
+	r := newRoller(f, source, target, o)
 	if converts {
 		if err := f.supplyInitialStates(ctx, source, target, o.Options); err != nil {
 			return nil, err
+		} else if err := f.passShapesOn(source, target); err != nil {
+			return nil, err
+		} else if r.landings, err = landingsBetween(source, target); err != nil {
+			return nil, err
 		}
 	}
-	r := newRoller(f, source, target, o)
 	if err := r.run(ctx); err != nil {
 		return nil, err
 	}
@@ -218,6 +222,8 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 	}
 	if from, _ := f.versions().UnderWay(); from == "" && result.From == result.To {
 		result.Hosts = 0
+	} else if err := f.requireNothingLeft(ctx, o, built); err != nil {
+		return nil, err
 	} else if _, err := f.Down(ctx); err != nil {
 		return nil, err
 	}
@@ -332,7 +338,7 @@ func (f *Folder) embeds() bool {
 // requireFit refuses what can be seen to fail before any host is touched.
 func (f *Folder) requireFit(source, target *version, stop bool) error {
 	const embedded = "some hosts are embedded in other programs, which instep cannot replace"
-	if err := cmp.Or(f.requirePlaces(source, target), keepLayouts(source, target)); err != nil {
+	if err := f.keepMeaning(source, target); err != nil {
 		return err
 	} else if f.embeds() && f.Local() {
 		return &NeedsStop{Reason: embedded}
@@ -351,6 +357,15 @@ func (f *Folder) requireFit(source, target *version, stop bool) error {
 		}
 	}
 	return requireStorage(source.Schema, target.Schema)
+}
+
+// keepMeaning refuses a change after which stored data or logged entries would mean something else, however it is made.
+func (f *Folder) keepMeaning(source, target *version) error {
+	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(source, target))
+	if from, _ := f.versions().UnderWay(); err == nil && from == "" { // one that an earlier release began must have a way out
+		err = requireNewNames(source, target)
+	}
+	return err
 }
 
 // requireStorage refuses a target that has no place for some of the source's data.

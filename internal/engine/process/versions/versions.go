@@ -128,6 +128,15 @@ func (f Folder) Sources(hash string) string {
 	return ""
 }
 
+// WithSources lists the versions whose sources the folder has kept.
+func (f Folder) WithSources() (hashes []string) {
+	designs, _ := fs.Glob(os.DirFS(f.bin("versions")), "*/design") // the pattern is valid
+	for _, design := range designs {
+		hashes = append(hashes, filepath.Dir(design))
+	}
+	return hashes
+}
+
 // KeepDesign stores a version's sources.
 func (f Folder) KeepDesign(hash string, design map[string][]byte) error {
 	return f.writeFiles(f.VersionDesign(hash), design)
