@@ -229,7 +229,7 @@ func merge(attempts []op) (merged op, mayHaveRun bool, found []finding) {
 	for _, o := range attempts {
 		isOwn, isLate := slices.Equal(o.args, merged.args), o.call > merged.done
 		isWrong := o.outcome() == answered && (o.reply != merged.reply || !mayHaveRun || !isOwn && !o.asksOutcome())
-		switch code, _, _ := strings.Cut(o.reply, " "); {
+		switch code, _, _ := strings.Cut(strings.Replace(o.reply, "-ERR the cluster answered: ", "-", 1), " "); {
 		case o.asksOutcome() && o.reply == null:
 			if isWrong = isLate; !isLate {
 				merged.call = max(merged.call, o.call)

@@ -61,7 +61,7 @@ func (k *courier) exchange(group int, send func(*conn) []op) []op {
 		if o.isRedirect() {
 			k.next[way] = strings.Fields(o.reply)[2]
 		}
-		if o.reply == "" || k.proxy == "" && (o.interrupted() || strings.HasPrefix(o.reply, "-CLUSTERDOWN")) {
+		if o.reply == "" || k.proxy == "" && (o.interrupted() || strings.Contains(o.reply, "CLUSTERDOWN")) {
 			k.conns[way].close()
 			delete(k.conns, way)
 			time.Sleep(5 * time.Millisecond)

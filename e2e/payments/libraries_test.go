@@ -20,8 +20,11 @@ import (
 type caller func(command string) (reply string)
 
 // open has the starts of the replies after which docs/payments.md says to send the same words again.
-var open = []string{"failed", "ERR outcome unknown", "ERR read interrupted", "ERR the group did not answer", "MOVED", "ASK", "CLUSTERDOWN", "TRYAGAIN",
-	"ERR the cluster answered: TRYAGAIN"}
+var open = []string{"failed", "ERR outcome unknown", "ERR read interrupted", "ERR the group did not answer", "MOVED", "ASK", "CLUSTERDOWN",
+	"ERR the cluster answered: CLUSTERDOWN", locked}
+
+// locked begins the error for a key whose transfer has not ended.
+const locked = "ERR the cluster answered: TRYAGAIN"
 
 func (call caller) insist(command string) (reply string) {
 	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {

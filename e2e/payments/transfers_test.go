@@ -68,7 +68,7 @@ func (s *store) strand(payees int) caller {
 		if got := direct("FCALL transfer 1 b stranded 600 a 60"); got == "OK" {
 			s.t.Fatal("a transfer to a group that is down was confirmed")
 		}
-		return strings.HasPrefix(s.bare(0, "GET b"), "TRYAGAIN")
+		return strings.HasPrefix(s.bare(0, "GET b"), locked)
 	})
 	return direct
 }
@@ -103,7 +103,7 @@ func TestAGroupThatIsDownHoldsUpOnlyItsPayers(t *testing.T) {
 			t.Errorf("%s gives %q", step[0], got)
 		}
 	}
-	for command, want := range map[string]string{"DEL b": "TRYAGAIN", "FCALL transfer 1 b doubtful 600 c 1": "ERR outcome unknown"} {
+	for command, want := range map[string]string{"DEL b": locked, "FCALL transfer 1 b doubtful 600 c 1": "ERR outcome unknown"} {
 		eventually(t, command+" got "+want, func() bool { return strings.HasPrefix(s.bare(0, command), want) })
 	}
 	s.startGroup(2)

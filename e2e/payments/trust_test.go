@@ -86,7 +86,7 @@ func TestASettleOfAForgottenTransferCountsForNoOther(t *testing.T) {
 	s.startGroup(2)
 	// This credit comes behind the old settle.
 	s.await(2, "FCALL transfer 1 a behind 600 {b}other 1", "OK")
-	if got := s.bare(0, "GET b"); !strings.HasPrefix(got, "TRYAGAIN") {
+	if got := s.bare(0, "GET b"); !strings.HasPrefix(got, locked) {
 		t.Errorf("while all of its 100 are under way, the payer has %s", got)
 	}
 	if got := s.bare(0, "FCALL transfer 1 b new 600 c 100"); got == "OK" {
@@ -114,7 +114,7 @@ func TestAPayerIsFreeAgainAfterTrust(t *testing.T) {
 	s.trustCopies()
 	s.expect("FCALL transfer 1 a again 600 {b}other 1 -> OK")
 	var wrong error
-	if got := s.bare(0, "GET b"); strings.HasPrefix(got, "TRYAGAIN") {
+	if got := s.bare(0, "GET b"); strings.HasPrefix(got, locked) {
 		wrong = errors.New(got)
 	}
 	known.Issue(t, "trust-can-leave-a-payer-locked", wrong)

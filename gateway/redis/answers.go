@@ -167,7 +167,7 @@ func (c *Codec) renderPart(e *respio.Encoder, a *answer, part string) {
 	case a.send == sendStatus:
 		e.Line('+', c.text(&in, t))
 	case a.send == sendError:
-		e.Error(respio.WithCode(c.text(&in, t)))
+		e.Error(respio.ForCaller(respio.WithCode(c.text(&in, t)))) // only a redirect bars what follows
 	case a.send == sendMaybe:
 		c.maybe(e, &in, t)
 	case a.send == sendMaybes:

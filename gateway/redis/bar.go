@@ -2,6 +2,7 @@ package redis
 
 import (
 	"hash/maphash"
+	"strings"
 	"time"
 
 	"instep/gateway/respio"
@@ -75,6 +76,17 @@ func (l *lane) overtaken() (overtaken, known bool) {
 		}
 	}
 	return l.lastRun > l.first, true
+}
+
+// safeError gives the form in which the connection gets an error of the gateway's own.
+//
+// At a node's address, CLUSTERDOWN comes with a bar or for a group that is not served there. At a host's, other groups run the
+// commands behind it, and go-redis, which need not give its name, would send those again too.
+func (c *conn) safeError(text string) string {
+	if c.atHost && strings.HasPrefix(text, noWay.code) && !c.resendsOnlyRefused() {
+		return respio.ForCaller(text)
+	}
+	return text
 }
 
 // Bounds on the fingerprints that are kept. A command that is forgotten lifts no bar.

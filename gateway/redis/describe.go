@@ -78,7 +78,7 @@ func (cmd *command) describe(e *respio.Encoder) {
 	e.Array(10)
 	e.Bulk(cmd.name)
 	e.Int(arity)
-	flags := cmd.flags()
+	flags := append(cmd.flags(), cmd.anyKeyFlags()...)
 	e.Array(len(flags))
 	for _, flag := range flags {
 		e.Line('+', flag)
@@ -101,6 +101,8 @@ const (
 	LifetimeFlag = "lifetime_"
 	// WaitsFlag says that it has an id and names a key of any slot, so its reply may wait for another group.
 	WaitsFlag = "waits"
+	// AnyKeyFlag is followed by the place of an argument that is a key of any slot. With a "+" after it, each later one may be too.
+	AnyKeyFlag = "anykey_"
 	// GroupsFlag is followed by the `groups` of a command without a key, or by FirstGroup if it declares none.
 	GroupsFlag = "groups_"
 	FirstGroup = "first"
@@ -127,6 +129,19 @@ func (cmd *command) flags() []string {
 		return append(flags, WrapsFlag)
 	} else if !some(func(f *form) bool { return f.hasKeys() || f.groups != groups }) {
 		return append(flags, GroupsFlag+cmp.Or(groups, FirstGroup))
+	}
+	return flags
+}
+
+func (cmd *command) anyKeyFlags() (flags []string) {
+	for _, f := range cmd.forms {
+		for i, p := range f.syntax.Params {
+			if p.AnyKey && i < f.syntax.Fixed {
+				flags = append(flags, AnyKeyFlag+strconv.Itoa(i))
+			} else if p.AnyKey {
+				flags = append(flags, AnyKeyFlag+strconv.Itoa(f.syntax.Fixed)+"+")
+			}
+		}
 	}
 	return flags
 }

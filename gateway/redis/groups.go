@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"instep/gateway/respio"
+	"instep/internal/engine/process/deploy"
 	"instep/runtime/declare"
 )
 
@@ -12,12 +13,14 @@ import (
 // A client sends such a command to each master of its map, however old that is, and the command does not say which map
 // it has. So an address always stands for the same groups, whoever leads them. A node's stands for its own group, and a
 // host's for its home groups: those whose first node it holds.
+// Once one of those has moved away, the host's address stands for none, refuses such commands, and is in no new map.
 // Each map has just one address that stands for each group.
 
 const (
 	errNodeOnly = "ERR this command is for a node's address, and this is a host's"
 	errOldMap   = "CLUSTERDOWN this node does not lead its group; reload the slot map"
 	errStandIn  = "CLUSTERDOWN this address stands in for a group that was down; reload the slot map"
+	errShrunk   = "CLUSTERDOWN groups have moved away from this address; reload the slot map"
 	errAllDown  = "CLUSTERDOWN no group has a majority"
 )
 
@@ -51,6 +54,20 @@ func (r *Router) homeGroups(host, from int) (groups []int) {
 	return groups
 }
 
+// shrunkHosts marks the hosts that were once home to a group which has another now. A node only ever moves to a new host.
+func shrunkHosts(c *deploy.Cluster) []bool {
+	shrunk := make([]bool, len(c.Hosts))
+	for group := range c.Groups {
+		for h := c.Hosts[c.Group(group)[0].Host]; h.IsFork; h = c.Hosts[h.Parent] {
+			shrunk[h.Parent] = true
+		}
+	}
+	return shrunk
+}
+
+// mayName reports whether clients may be given a host's address.
+func (r *Router) mayName(host int) bool { return r.cluster.Hosts[host].Client != "" && !r.shrunk[host] }
+
 // routeByAddress is route for such a command.
 func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) {
 	switch {
@@ -60,6 +77,8 @@ func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) 
 		c.say(out.Buf)
 	case c.atStandIn:
 		c.refuse(errStandIn)
+	case c.atHost && c.router.shrunk[c.g.node.Host] && (q.form.groups == declare.Scan || q.form.groups == declare.Sum):
+		c.refuse(errShrunk)
 	case q.form.groups == declare.Scan:
 		return c.scan(q, args, size)
 	case !c.atHost && c.loadsForeignKey(q):

@@ -77,6 +77,9 @@ func (l *library) interleaves() bool { return l.isOneOf("rueidis", "valkey", "le
 // hasFewTries reports whether the client is go-redis, which gives a command four, and follows ASK to any address.
 func (l *library) hasFewTries() bool { return l.isOneOf("go-redis") }
 
+// resendsOnlyRefused reports whether the client is known to take CLUSTERDOWN for the fate of one command, and not of its pipeline.
+func (l *library) resendsOnlyRefused() bool { return l.isOneOf("redis-py", "rueidis") }
+
 // needsNodes reports whether the client must be given nodes' addresses only. A host's address enters and leaves the
 // map with its last lead, and the addresses of its home groups then change though their leaders do not.
 //

@@ -55,6 +55,9 @@ func (c *conn) login(e *respio.Encoder, user, password []byte) bool {
 	}
 	if cluster.WithholdsPasswords() {
 		e.Error("LOADING this host takes no password until it has reached a majority of a group")
+		if !c.known {
+			c.end() // the commands behind the login would be told that it had no password
+		}
 		return false
 	}
 	if view(user) != "default" || cluster.Password != "" && !cluster.Accepts(view(password)) {

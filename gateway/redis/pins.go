@@ -90,7 +90,7 @@ func (c *conn) redirect(out *respio.Encoder, f *form, slot int, to way, view lea
 		c.pins[group] = p
 	}
 	if p.way == noWay {
-		out.Error(f.denial(p.code + " " + p.addr))
+		out.Error(c.safeError(f.denial(p.code + " " + p.addr)))
 		return noWay
 	}
 	c.wasRedirected = true

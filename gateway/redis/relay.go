@@ -1,7 +1,6 @@
 package redis
 
 import (
-	"bytes"
 	"time"
 
 	"instep/gateway/respio"
@@ -74,9 +73,9 @@ func (y *relay) Received(p []byte) (used int) {
 		if o == respio.Incomplete {
 			break
 		}
-		// A redirect bars the relay's connection too.
-		isRedirect := bytes.HasPrefix(p[used:], []byte("-MOVED ")) || bytes.HasPrefix(p[used:], []byte("-ASK "))
-		if o != respio.Complete || len(y.owed) == 0 || isRedirect {
+		// Such a refusal bars the relay's connection, and not the client's.
+		isBarred := p[used] == '-' && respio.ProvokesResend(view(p[used+1:]))
+		if o != respio.Complete || len(y.owed) == 0 || isBarred && y.owed[0].conn != nil {
 			y.close(respio.ErrInterrupted)
 			return len(p)
 		}

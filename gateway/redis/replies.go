@@ -11,7 +11,7 @@ import (
 const (
 	errReply     = "ERR outcome unknown: no answer is declared for the design's reply"
 	errOvertaken = "ERR the command was not run, and a later one may have been"
-	errStopped   = "CLUSTERDOWN the only node of the key's group has stopped"
+	errStopped   = "CLUSTERDOWN this host's node of the key's group has stopped, and no other is known to run"
 )
 
 // state is how far a request has got.
@@ -83,7 +83,7 @@ func (l *lane) leaveNode(t tally) {
 
 func (c *conn) refuse(text string) {
 	e := c.router.encoder(c.RESP3)
-	e.Error(text)
+	e.Error(c.safeError(text))
 	c.router.stats.Refusals++
 	c.say(e.Buf)
 }
@@ -319,7 +319,7 @@ func (c *conn) writeRedirect(e *entry, view leadView) (written bool) {
 
 func (c *conn) writeError(e *entry, text string) {
 	out := c.router.encoder(e.resp3)
-	out.Error(text)
+	out.Error(c.safeError(text))
 	e.finish(out)
 	c.stream.Write(out.Buf)
 }

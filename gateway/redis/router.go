@@ -34,6 +34,7 @@ type Router struct {
 
 	net      netio.Net
 	cluster  *deploy.Cluster
+	shrunk   []bool // see shrunkHosts
 	hints    *hints.Table
 	codec    *Codec
 	gateways []*Gateway     // by group
@@ -76,7 +77,7 @@ type chunk struct {
 
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
-	return &Router{window: window, Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
+	return &Router{window: window, Clients: quota.NewClients(0, 0), net: net, cluster: c, shrunk: shrunkHosts(c), hints: table, codec: codec,
 		relays:   map[int]*relay{},
 		maps:     mapCache{encoded: map[mapForm][]byte{}, groups: make([]groupNews, c.Groups)},
 		rushes:   rushes{readers: make([]int32, deploy.Slots), sized: map[int]sized{}},
@@ -85,7 +86,7 @@ func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Code
 
 // Reconfigure takes the nodes' addresses from a newer cluster file.
 func (r *Router) Reconfigure(c *deploy.Cluster) {
-	r.cluster = c
+	r.cluster, r.shrunk = c, shrunkHosts(c)
 	r.members = make([]*member, len(c.Nodes)+len(c.Hosts))
 	clear(r.maps.encoded)
 }

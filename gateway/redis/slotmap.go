@@ -38,11 +38,15 @@ func newMember(name, host string, port int) *member {
 // front is where a client reaches a node: at the node's own address or, if byHost is set and there is one, at its host's.
 func (r *Router) front(node int, byHost bool) *member {
 	n := &r.cluster.Nodes[node]
-	host := &r.cluster.Hosts[n.Host]
-	if byHost && host.Client != "" {
-		return r.member(len(r.cluster.Nodes)+host.ID, host, host.ClientAddr)
+	if byHost && r.mayName(n.Host) {
+		return r.hostMember(n.Host)
 	}
-	return r.member(node, host, n.ClientAddr)
+	return r.member(node, &r.cluster.Hosts[n.Host], n.ClientAddr)
+}
+
+func (r *Router) hostMember(id int) *member {
+	host := &r.cluster.Hosts[id]
+	return r.member(len(r.cluster.Nodes)+id, host, host.ClientAddr)
 }
 
 // fronts gives the address of each group's master in a map, given those nodes.
@@ -53,8 +57,8 @@ func (r *Router) front(node int, byHost bool) *member {
 func (r *Router) fronts(masters []int, byHost bool) []*member {
 	hosts := r.cluster.Hosts
 	named := make([]bool, len(hosts))
-	for id, host := range hosts {
-		named[id] = byHost && host.Client != ""
+	for id := range hosts {
+		named[id] = byHost && r.mayName(id)
 	}
 	for changed := byHost; changed; {
 		kept := make([]bool, len(hosts))
@@ -79,7 +83,12 @@ func (r *Router) fronts(masters []int, byHost bool) []*member {
 }
 
 // self is the address that the client connected to.
-func (c *conn) self() *member { return c.router.front(c.g.node.ID, c.atHost) }
+func (c *conn) self() *member {
+	if c.atHost {
+		return c.router.hostMember(c.g.node.Host)
+	}
+	return c.router.front(c.g.node.ID, false)
+}
 
 // master is the node to which this host sends a group's clients. Redirects and slot maps both use it.
 func (r *Router) master(group int) int {

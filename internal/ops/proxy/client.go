@@ -28,8 +28,6 @@ const (
 	firstReplySize = 64 << 10
 
 	loginTimeout = 30 * time.Second
-	// stopQuiet is the silence after which a proxy that stops takes a client's pipeline to have ended.
-	stopQuiet = 100 * time.Millisecond
 )
 
 // client is an application's connection.
@@ -39,6 +37,9 @@ type client struct {
 	proxy  *proxy
 	stream netio.Conn
 	heard  time.Duration
+	// needsUntil is how long it may need its connection, for the rest of a pipeline in which a write may have run.
+	needsUntil time.Duration
+	isMidway   bool // it has sent bytes that have not been taken
 
 	owed      queue // the requests whose replies have not been written
 	forwarded int   // how many of those have left for lanes, or needed none
@@ -95,6 +96,7 @@ func (c *client) Received(in []byte) (used int) {
 		}
 		used += n
 	}
+	c.isMidway = used < len(in)
 	c.advance()
 	if c.isEnding {
 		return len(in)
@@ -154,12 +156,12 @@ func (c *client) say(reply []byte) {
 }
 
 // enqueue makes a request of a command for the group of a slot.
-func (c *client) enqueue(args [][]byte, slot int, effect effect) *request {
+func (c *client) enqueue(args [][]byte, slot int, cmd command) *request {
 	p := c.proxy
 	e := p.encoder(false)
 	e.Words(args)
 	q := &request{client: c, text: slices.Clone(e.Buf), size: int32(len(e.Buf)), words: int16(len(args)), slot: uint16(slot),
-		effect: effect, resp3: c.RESP3, deadline: p.lookedAt + p.Timeout}
+		effect: cmd.effect, isKeyless: cmd.key == 0, otherSlots: cmd.otherSlots, resp3: c.RESP3, deadline: p.lookedAt + p.Timeout}
 	if c.heard < c.overdueUntil && p.bySlot[slot].isStalled() {
 		q.deadline = c.heard
 	}
@@ -175,6 +177,9 @@ func (c *client) finish(q *request, reply []byte) {
 	if q.lane != nil {
 		c.inLanes--
 		c.cost -= int(q.cost)
+		if q.effect != reads {
+			c.needsUntil = c.proxy.tickedAt + longestPipeline
+		}
 	}
 	if q.effect == reads && reply[0] != '-' {
 		c.replySize = max(len(reply), c.replySize-c.replySize>>3)
@@ -231,7 +236,7 @@ func (c *client) forward(q *request) (left bool) {
 		cost += max(c.replySize, int(p.large[q.slot])*largeSize)
 	}
 	switch weight := c.weigh(q); {
-	case p.exceeds(c.stream.Queued(), maxUnread):
+	case p.exceeds(c.stream.Queued(), maxUnread), p.followsLooseWrite(q):
 		return false
 	case c.inLanes == 0:
 		c.weight = weight
@@ -282,7 +287,7 @@ func (p *proxy) tickClients() {
 			}
 			c.owed[0].expire()
 		}
-		if silence := now - c.heard; !c.isKnown && silence > loginTimeout || p.stopBy != 0 && silence > stopQuiet && !c.isPaused && len(c.owed) == 0 {
+		if !c.isKnown && now > c.heard+loginTimeout || p.isStopping && c.mayBeLetGo() {
 			c.isEnding = true
 		}
 		c.advance()

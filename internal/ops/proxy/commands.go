@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,7 +22,16 @@ type command struct {
 	lifetime int
 	waits    bool   // its reply may wait for another group
 	groups   string // for one without a key: as it was declared, redis.FirstGroup, or empty if that is not known
+	anyKeys  []places
+	// otherSlots has the slots of those keys, in one use of it.
+	otherSlots []uint16
 }
+
+// places is a run of a command's arguments, as if it were not called by FCALL.
+type places struct{ from, to int }
+
+// allArguments is taken for the keys of a command that does not say where they are.
+var allArguments = []places{{1, math.MaxInt}}
 
 // redisGroups has the meaning of two commands in Redis. Hosts of release 0.4.0 say nothing of a command's groups.
 var redisGroups = map[string]string{"dbsize": declare.Sum, "scan": declare.Scan}
@@ -57,9 +67,22 @@ func parseCommands(reply resp.Reply) (map[string]command, error) {
 					return nil, errCommands
 				}
 				cmd.lifetime = 1 + int(n)
+			} else if place, ok := strings.CutPrefix(content(flag), redis.AnyKeyFlag); ok {
+				place, goesOn := strings.CutSuffix(place, "+")
+				n, err := strconv.ParseUint(place, 10, 16)
+				if err != nil {
+					return nil, errCommands
+				}
+				run := places{1 + int(n), 2 + int(n)}
+				if goesOn {
+					run.to = math.MaxInt
+				}
+				cmd.anyKeys = append(cmd.anyKeys, run)
 			}
 		}
-		cmd.waits = slices.Contains(flags, redis.WaitsFlag)
+		if cmd.waits = slices.Contains(flags, redis.WaitsFlag); cmd.waits && cmd.anyKeys == nil {
+			cmd.anyKeys = allArguments // a host of release 0.5.0
+		}
 		switch {
 		case slices.Contains(flags, redis.WrapsFlag), cmd.lifetime > 0:
 			cmd.effect = writesOnce
@@ -75,28 +98,6 @@ func parseCommands(reply resp.Reply) (map[string]command, error) {
 	}
 	commands["command"] = command{arity: -1, groups: redis.FirstGroup}
 	return commands, nil
-}
-
-// declared gives the declared command that args stand for, with the effect that they give it. The name is their first, in lower case.
-func (p *proxy) declared(name []byte, args [][]byte) (cmd command, ok bool) {
-	cmd, ok = p.commands[string(name)]
-	if ok && string(name) == redis.Call && len(args) > redis.CallKey {
-		function := appendLower(append(make([]byte, 0, 32), declare.FunctionPrefix...), args[1])
-		callee, isKnown := p.commands[string(function)]
-		if !isKnown {
-			callee, isKnown = p.commands[string(function[len(declare.FunctionPrefix):])]
-		}
-		if !isKnown {
-			p.isOutdated = true
-			callee.effect = writesUnnumbered
-		}
-		cmd.effect, cmd.lifetime, cmd.waits = callee.effect, callee.lifetime, callee.waits
-		args = args[redis.CallKey-1:]
-	}
-	if cmd.lifetime > 0 && cmd.lifetime < len(args) && string(args[cmd.lifetime]) == "0" {
-		cmd.effect = writesUnnumbered
-	}
-	return cmd, ok
 }
 
 // run carries out a command, or starts to. It reports false if the command must be given again later.
@@ -127,7 +128,7 @@ func (c *client) run(args [][]byte) (taken bool) {
 			return false
 		}
 		c.say(e.Buf)
-	case p.stopBy != 0:
+	case p.isStopping:
 		c.deny(cmd, errStopping)
 	default:
 		c.route(cmd, args)
@@ -139,7 +140,7 @@ func (c *client) deny(cmd command, refusal string) { c.refuse(cmd.effect.denial(
 
 // denial gives the error for a command that was not run. One with an id may be the retry of one that was.
 func (e effect) denial(refusal string) string {
-	if e == writesOnce {
+	if e.hasID() {
 		return respio.LeftOpen(refusal)
 	}
 	return refusal
@@ -160,25 +161,25 @@ func (c *client) route(cmd command, args [][]byte) {
 	groups := c.proxy.groups
 	switch {
 	case cmd.key > 0 && cmd.key < len(args):
-		if q := c.enqueue(args, redis.Slot(args[cmd.key]), cmd.effect); cmd.waits {
+		if q := c.enqueue(args, redis.Slot(args[cmd.key]), cmd); cmd.waits {
 			q.weight = apart
 		}
 	case cmd.groups == declare.Sum:
 		total := &respio.Total{Left: len(groups)}
 		for _, g := range groups {
-			c.enqueue(args, g.firstSlot, reads).rewrite = total.Add
+			c.enqueue(args, g.firstSlot, cmd).rewrite = total.Add
 		}
 	case cmd.groups == declare.Scan && len(args) > 1:
-		c.scan(args)
+		c.scan(cmd, args)
 	case cmd.groups == redis.FirstGroup || cmd.groups == declare.Any:
-		c.enqueue(args, 0, cmd.effect)
+		c.enqueue(args, 0, cmd)
 	default:
 		c.deny(cmd, errNoRoute)
 	}
 }
 
 // scan asks one group for one page. The bits above the group's own cursor say which, so the proxy keeps nothing.
-func (c *client) scan(args [][]byte) {
+func (c *client) scan(cmd command, args [][]byte) {
 	groups := c.proxy.groups
 	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
 	group := cursor >> redis.CursorBits
@@ -187,7 +188,7 @@ func (c *client) scan(args [][]byte) {
 		return
 	}
 	args[1] = strconv.AppendUint(nil, cursor%(1<<redis.CursorBits), 10)
-	q := c.enqueue(args, groups[group].firstSlot, reads)
+	q := c.enqueue(args, groups[group].firstSlot, cmd)
 	q.weight = heavy
 	q.rewrite = func(page *respio.Encoder) {
 		page.ChangeCursor(func(place uint64) uint64 {

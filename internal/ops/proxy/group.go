@@ -58,16 +58,22 @@ func (g *group) laneApart() *lane {
 
 func (g *group) isStalled() bool { return slices.ContainsFunc(g.lanes, (*lane).isStalled) }
 
-// hasLooseWrite reports whether a numbered write that was given up could still run.
-func (g *group) hasLooseWrite() bool { return slices.ContainsFunc(g.lanes, (*lane).hasLooseWrite) }
-
 // follow sends new links to the address in a redirect. An unknown one shows that nodes have moved, and may be the only one that still answers.
 func (g *group) follow(addr string) {
 	g.leader = addr
-	if !slices.Contains(g.addrs, addr) {
-		g.addrs = append(g.addrs, addr)
-		g.proxy.isOutdated = true
+	g.learn(addr)
+}
+
+// learn adds addresses at which the group may have a node, until the next survey, and gives those that are new.
+func (g *group) learn(addrs ...string) (added []string) {
+	for _, addr := range addrs {
+		if !slices.Contains(g.addrs, addr) {
+			g.addrs = append(g.addrs, addr)
+			g.proxy.isOutdated = true
+			added = append(added, addr)
+		}
 	}
+	return added
 }
 
 // passOver sends new links to the next node, if they went to an address that has failed. Any node redirects them to the leader.
@@ -88,7 +94,7 @@ func (g *group) hunt(stalled *lane) {
 	others := slices.DeleteFunc(slices.Clone(g.addrs), func(addr string) bool { return addr == stalled.link.addr })
 	p.inquire(&inquiry{addrs: others, script: p.loggedIn().add("HELLO"), timeout: p.Timeout, done: func(error) {},
 		judge: func(addr string, replies [][]byte) error {
-			if content(field(parse(replies[0]), "role")) != "master" {
+			if !claimsToLead(replies[0]) {
 				return errFollows
 			}
 			for _, l := range g.lanes {

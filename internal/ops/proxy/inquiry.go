@@ -82,11 +82,13 @@ func field(pairs resp.Reply, name string) resp.Reply {
 
 // inquiry runs a script at some addresses in turn, each on a connection of its own, until it accepts the replies of one.
 type inquiry struct {
-	addrs   []string // those that have not been asked
-	script  script
-	timeout time.Duration
-	judge   func(addr string, replies [][]byte) error
-	done    func(error) // with nil, or the last failure
+	addrs  []string // those that have not been asked
+	script script
+	// needsProof adds a command to the script; see withProof.
+	needsProof bool
+	timeout    time.Duration
+	judge      func(addr string, replies [][]byte) error
+	done       func(error) // with nil, or the last failure
 
 	proxy          *proxy
 	calls          []*call
@@ -99,6 +101,7 @@ type inquiry struct {
 type call struct {
 	inquiry *inquiry
 	addr    string
+	script  script
 	stream  netio.Conn
 }
 
@@ -113,12 +116,15 @@ func (y *inquiry) askNext() {
 	if len(y.addrs) == 0 {
 		return
 	}
-	c := &call{inquiry: y, addr: y.addrs[0]}
+	c := &call{inquiry: y, addr: y.addrs[0], script: y.script}
+	if y.needsProof {
+		c.script = y.proxy.withProof(y.script, c.addr)
+	}
 	y.addrs = y.addrs[1:]
 	y.askedAt = y.proxy.net.Now()
 	y.calls = append(y.calls, c)
 	c.stream = y.proxy.net.Dial(c.addr, c)
-	c.stream.Write([]byte(y.script.text))
+	c.stream.Write([]byte(c.script.text))
 }
 
 func (y *inquiry) end(err error) {
@@ -144,7 +150,7 @@ func (p *proxy) tickInquiries() {
 // Received implements netio.Handler.
 func (c *call) Received(in []byte) (used int) {
 	y := c.inquiry
-	replies, used, err := y.script.replies(in)
+	replies, used, err := c.script.replies(in)
 	if used == 0 {
 		return 0
 	} else if err == nil {

@@ -98,7 +98,7 @@ func (l *lane) send() {
 			q.expire()
 		}
 		if !q.isDone {
-			if !l.link.hasRoom() || q.number == 0 && l.group.hasLooseWrite() || q.effect == writes && !l.number(q) {
+			if !l.link.hasRoom() || l.proxy.followsLooseWrite(q) || q.effect == writes && !l.number(q) {
 				break
 			}
 			l.link.send(q)

@@ -176,8 +176,8 @@ func (l *lane) takeError(q *request, reply []byte) {
 	switch {
 	case isError(reply, "MOVED "):
 		q.fail(q.effect.denial(errNoRoute))
-	case q.effect == writesOnce && (isError(reply, "TRYAGAIN") || q.inDoubt && isError(reply, unremembered...)):
-		q.fail(respio.LeftOpen(refusal))
+	case q.effect.hasID() && (isError(reply, "TRYAGAIN", respio.ErrAnswered+"TRYAGAIN") || q.inDoubt && isError(reply, unremembered...)):
+		q.fail(respio.LeftOpen(strings.TrimPrefix(refusal, respio.ErrAnswered)))
 	case q.number == 0:
 		q.answer(reply)
 	case isRefusal && !q.inDoubt:
@@ -188,7 +188,7 @@ func (l *lane) takeError(q *request, reply []byte) {
 		q.fail(errForgot)
 	default:
 		if isError(reply, "ERR outcome unknown") {
-			l.abandon(q.number)
+			l.abandon(q)
 		}
 		q.answer(reply)
 	}

@@ -53,8 +53,8 @@ type proxy struct {
 
 	*layout
 	surveyor
-	passwords []string          // the two that the cluster last accepted
-	logins    map[string]*login // under way, by their AUTH
+	passwords []string // the two that the cluster last accepted
+	logins    []*login // under way
 	inquiries []*inquiry
 	due       []*lane // those that may have something to send
 
@@ -72,7 +72,9 @@ type proxy struct {
 	tickedAt time.Duration
 	// lookedAt is the tick before that. What is read now may have been sent then, if the proxy itself has been held up.
 	lookedAt time.Duration
-	stopBy   time.Duration // 0 unless it is stopping
+
+	isStopping bool
+	stoppedAt  time.Duration
 
 	args [][]byte
 	out  respio.Encoder
@@ -88,8 +90,8 @@ func Run(ctx context.Context, front, back netio.Net, o Options) error {
 		return fmt.Errorf("%s is beyond loopback, where only a cluster with a password is served", o.Listen)
 	}
 	p := start(front, back, o)
-	for p.failure == nil && (p.stopBy == 0 || len(p.clients) > 0 && back.Now() < p.stopBy) {
-		if ctx.Err() != nil && p.stopBy == 0 {
+	for p.failure == nil && !p.hasStopped() {
+		if ctx.Err() != nil && !p.isStopping {
 			p.stop()
 		}
 		wait := p.sentAt + p.pace - back.Now()
@@ -106,7 +108,7 @@ func Run(ctx context.Context, front, back netio.Net, o Options) error {
 }
 
 func start(front, back netio.Net, o Options) *proxy {
-	p := &proxy{Options: o, net: back, layout: new(layout), logins: map[string]*login{}}
+	p := &proxy{Options: o, net: back, layout: new(layout)}
 	if o.Password != "" {
 		p.passwords = []string{o.Password}
 	}
@@ -123,13 +125,6 @@ func start(front, back netio.Net, o Options) *proxy {
 	return p
 }
 
-func (p *proxy) stop() {
-	p.stopBy = p.net.Now() + 2*p.Timeout
-	if p.listener != nil {
-		p.listener.Close()
-	}
-}
-
 // tick does what time makes due.
 func (p *proxy) tick() {
 	now := p.net.Now()
@@ -144,6 +139,7 @@ func (p *proxy) tick() {
 		}
 	}
 	p.tickInquiries()
+	p.tickLogins()
 	p.surveyIfDue()
 }
 

@@ -154,6 +154,9 @@ func TestACallIsResentOnlyIfThatCannotDoubleIt(t *testing.T) {
 		"fcall add 1 b 1":              "+OK",
 		"fcall once 1 b id 60 add b 1": "+OK",
 		"fcall once 1 b id 0 add b 1":  unknown,
+		"fcall once 1 b id 1 add b 1":  unknown,
+		"fcall once 1 b id 20 add b 1": unknown,
+		"fcall once 1 b id @1 add b 1": "+OK",
 	} {
 		w := newWorld(t, "")
 		c := w.warm()
@@ -245,9 +248,88 @@ func TestAProxyThatStopsAnswersWhatItHas(t *testing.T) {
 	w.stop()
 	c.send("add b 2\n")
 	w.expect(c, "+OK", "-"+errStopping)
-	if w.pass(stopQuiet + tickEvery); !c.closed || len(w.clients) > 0 {
+	if w.pass(longestPipeline + tickEvery); !c.closed || len(w.clients) > 0 {
 		t.Error("the silent client is still connected")
 	}
+}
+
+func TestAProxyThatStopsCutsNoPipelineThatHasWritten(t *testing.T) {
+	w := newWorld(t, "")
+	writer, reader, midway := w.warm(), w.connect("get b\n"), w.connect("get")
+	w.stop()
+	w.pass(longestPipeline / 2)
+	writer.send("add b 1\n")
+	midway.send(" b\n")
+	w.expect(writer, "-"+errStopping)
+	w.expect(midway, "-"+errStopping)
+	if !reader.closed {
+		t.Error("a silent client that has written nothing is still connected")
+	}
+}
+
+// Only a connection that the proxy ends has its last replies delivered.
+func TestAProxyThatStopsEndsEvenTheConnectionsThatNeverRest(t *testing.T) {
+	w := newWorld(t, "")
+	busy, midway := w.warm(), w.connect("get")
+	for w.stop(); !w.hasStopped() && w.now < 2*(longestPipeline+stopPatience); w.pass(tickEvery) {
+		busy.send("ping\n")
+	}
+	if !w.hasStopped() || !busy.closed || !midway.closed {
+		t.Errorf("stopped: %v; closed: %v and %v", w.hasStopped(), busy.closed, midway.closed)
+	}
+}
+
+func TestATransferWaitsForAWriteToItsPayeeThatWasGivenUp(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.warm()
+	w.paused[0] = true
+	c.send("add b 1\n")
+	w.pass(timeout)
+	w.expect(c, unknown)
+	payer := w.connect("fcall give 1 a id 60 b 2\n")
+	w.expect(payer)
+	w.expect(w.connect("fcall give 1 a b 60 f 2\n"), "+OK") // only its id is like that key
+	w.paused[0] = false
+	w.expect(payer, "+OK")
+	w.expect(w.connect("get b\n"), bulk("012"))
+}
+
+func TestAWriteThatWasGivenUpHoldsOnlyItsSlotAndItsClient(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.warm()
+	w.locked = "f" // in another slot of b's group
+	w.heldUntil[redis.Slot([]byte("f"))] = heldFor
+	c.send("add f 1\n")
+	w.pass(timeout)
+	w.expect(c, unknown)
+	c.send("add b 2\n")
+	counter := w.connect("size\n")
+	w.expect(w.connect("add b 1\nget b\n"), "+OK", bulk("01"))
+	w.locked = ""
+	w.expect(c, "+OK")
+	w.expect(counter, ":2")
+}
+
+func TestANodeWithoutAMajorityJudgesNoLogin(t *testing.T) {
+	w := newWorld(t, "old")
+	w.expect(w.connect("auth old\nadd a 1\n"), "+OK", "+OK")
+	w.outcast, w.accepted, w.stores[0].leader = w.accepted, []string{"new"}, 1
+	early := w.connect("auth old\nget a\n")
+	if w.pass(timeout + tickEvery); string(early.out) != errNoLogin {
+		t.Errorf("while the proxy had only the old password, that got %q", early.out)
+	}
+	w.expect(w.connect("auth new\nget a\n"), "+OK", bulk("1"))
+	w.responsive = "node:0"
+	w.expect(w.connect("auth old\nget a\n"), "-"+respio.ErrWrongPass, "-"+respio.ErrNoAuth)
+}
+
+func TestALoginWaitsForAnElection(t *testing.T) {
+	w := newWorld(t, "word")
+	w.stores[0].leader, w.stores[1].leader = 3, 0 // neither is of its group
+	c := w.connect("auth word\n")
+	w.expect(c)
+	w.stores[0].leader = 2
+	w.expect(c, "+OK")
 }
 
 func TestClientsNeedAPasswordThatTheClusterTakesNow(t *testing.T) {

@@ -19,10 +19,6 @@ const (
 	errForgot   = "ERR outcome unknown: the group no longer knows whether the write took effect"
 )
 
-// resendCodes begin the errors after which some library resends a command, or its whole pipeline.
-var resendCodes = []string{"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS",
-	"NOAUTH", "WRONGPASS", respio.ErrClients}
-
 // effect is what sending a command twice would do.
 type effect uint8
 
@@ -30,8 +26,12 @@ const (
 	reads            effect = iota
 	writes                  // it would take effect twice, unless it is numbered
 	writesOnce              // it has an id of its client's
+	writesBriefly           // it has one that may end first
 	writesUnnumbered        // it would take effect twice, and cannot be numbered
 )
+
+// hasID reports whether the command may be its client's retry of one that has run.
+func (e effect) hasID() bool { return e == writesOnce || e == writesBriefly }
 
 // request is a command for one group, or a reply of the proxy's own that waits for its turn.
 type request struct {
@@ -51,6 +51,9 @@ type request struct {
 	inFlight bool // on the lane's present link
 	inDoubt  bool // it is a write, and an attempt on an earlier link may run
 	isDone   bool // it has its reply, and is never sent again
+
+	isKeyless  bool     // it is about its whole group
+	otherSlots []uint16 // of the keys that it touches in any group, such as a transfer's payee
 }
 
 func (q *request) expire() { q.giveUp(respio.ErrTimeout, errLate) }
@@ -61,7 +64,7 @@ func (q *request) giveUp(ofRead, notRun string) {
 	case q.effect == reads:
 		q.fail(ofRead)
 	case q.inFlight || q.inDoubt:
-		q.lane.abandon(q.number)
+		q.lane.abandon(q)
 		q.fail(respio.ErrOutcome)
 	default:
 		q.fail(q.effect.denial(notRun))
@@ -77,8 +80,8 @@ func (q *request) fail(text string) {
 // answer gives a request its group's reply, which is in RESP3.
 func (q *request) answer(reply []byte) {
 	switch mark := reply[0]; {
-	case isError(reply, resendCodes...):
-		q.fail("ERR the cluster answered: " + errorText(reply))
+	case mark == '-':
+		q.fail(respio.ForCaller(errorText(reply)))
 	case !q.resp3 && (mark == '_' || mark == '*' || mark == '%'):
 		q.client.finish(q, toRESP2(reply))
 	default:

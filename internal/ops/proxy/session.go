@@ -36,16 +36,10 @@ type session struct {
 	prefix    string // the words before a write's number
 	last      int64  // the last number that was given out
 	settled   int64  // the group has confirmed that no number up to this one runs any more
-	abandoned int64  // the highest number whose client was told that its outcome is unknown
 	kept      int    // the bytes of replies since the last SESSION.SETTLE
 	settledAt time.Duration
+	looseWrites
 }
-
-// abandon notes that a write which may still run is not sent again. One without a number has 0.
-func (s *session) abandon(number int64) { s.abandoned = max(s.abandoned, number) }
-
-// hasLooseWrite reports whether such a write could yet run. While one could, the group is sent only what has a number already.
-func (s *session) hasLooseWrite() bool { return s.abandoned > s.settled }
 
 // wrap writes what comes before the words of a numbered write.
 func (s *session) wrap(e *respio.Encoder, q *request) {
@@ -119,7 +113,7 @@ func (l *lane) takeOwn(q *request, reply []byte) {
 		k.isSettling = false
 		if reply[0] == '+' {
 			l.settled = q.number
-			l.wakeGroup()
+			l.release(q.number)
 		}
 		return
 	}
@@ -151,12 +145,6 @@ func endsSession(q *request, reply []byte) bool {
 
 // forget ends the lane's session.
 func (l *lane) forget() {
+	l.release(l.last)
 	l.session = session{}
-	l.wakeGroup()
-}
-
-func (l *lane) wakeGroup() {
-	for _, each := range l.group.lanes {
-		each.wake()
-	}
 }

@@ -136,9 +136,12 @@ func (p *proxy) discover(done func(error)) {
 		}})
 }
 
-// survey takes the commands and the addresses from the first of some nodes that answers.
+// survey takes the commands and the addresses from the first of some nodes that has a majority.
+// Each one before it can only add addresses. Without such a node, or for a new cluster, it is enough that one has answered.
 func (p *proxy) survey(nodes []string, mayBeNew bool, done func(error)) {
-	p.inquire(&inquiry{addrs: nodes, script: p.loggedIn().add("CLUSTER", "SHARDS").add("COMMAND"), timeout: surveyTimeout, done: done,
+	hasAnswer := false
+	var y *inquiry
+	y = &inquiry{addrs: nodes, script: p.loggedIn().add("CLUSTER", "SHARDS").add("COMMAND"), needsProof: true, timeout: surveyTimeout,
 		judge: func(_ string, replies [][]byte) error {
 			shards, err := parseShards(parse(replies[0]))
 			if err != nil {
@@ -154,12 +157,27 @@ func (p *proxy) survey(nodes []string, mayBeNew bool, done func(error)) {
 			if err != nil {
 				return err
 			}
+			hasAnswer = true
+			if isKnown && !isProven(replies) {
+				for i, s := range shards {
+					y.addrs = append(y.addrs, p.groups[i].learn(s.addrs...)...)
+				}
+				return errUnproven
+			}
 			p.commands = commands
 			for i, s := range shards {
 				p.groups[i].addrs = s.addrs
 			}
 			return nil
-		}})
+		},
+		done: func(err error) {
+			if hasAnswer {
+				p.isOutdated = p.isOutdated || err != nil
+				err = nil
+			}
+			done(err)
+		}}
+	p.inquire(y)
 }
 
 // adopt begins to serve a cluster. What was on its way to another is never sent to this one, and expires.

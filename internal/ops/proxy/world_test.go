@@ -30,6 +30,7 @@ type world struct {
 	wires  []*wire // to the nodes
 
 	accepted []string // passwords
+	outcast  []string // if not nil, node 0 has no peers, claims to lead, and accepts these in their place
 	locked   string   // a key whose commands are not taken, nor those behind them
 	isOld    bool     // the design has no sessions
 }
@@ -201,8 +202,12 @@ func number(n int) string { return fmt.Sprintf(":%d\r\n", n) }
 
 // serve is a node's gateway.
 func (w *world) serve(to *wire, words []string) (reply string) {
+	accepted, isOutcast := w.accepted, to.node == 0 && w.outcast != nil
+	if isOutcast {
+		accepted = w.outcast
+	}
 	switch name := strings.ToLower(words[0]); {
-	case name == "auth" && slices.Contains(w.accepted, words[len(words)-1]):
+	case name == "auth" && slices.Contains(accepted, words[len(words)-1]):
 		to.known = true
 		return "+OK\r\n"
 	case name == "auth":
@@ -211,7 +216,7 @@ func (w *world) serve(to *wire, words []string) (reply string) {
 		return "-" + respio.ErrNoAuth + "\r\n"
 	case name == "hello" && len(words) > 1:
 		return "%0\r\n"
-	case name == "hello" && w.stores[to.node/3].leader == to.node:
+	case name == "hello" && (w.stores[to.node/3].leader == to.node || isOutcast):
 		return array(bulk("role"), bulk("master"))
 	case name == "hello", name == "client":
 		return "+OK\r\n"
@@ -225,6 +230,9 @@ func (w *world) serve(to *wire, words []string) (reply string) {
 	s := w.stores[to.node/3]
 	if to.barred = to.barred || s.leader != to.node; to.barred {
 		return fmt.Sprintf("-MOVED %d node:%d\r\n", to.node/3*deploy.Slots/2, w.portOf(s.leader))
+	}
+	if len(words) == 8 && words[1] == "give" { // from, id, lifetime, a key of the other group, and what to add to that
+		return w.stores[1-to.node/3].apply([]string{"add", words[6], words[7]})
 	}
 	return s.apply(words)
 }
@@ -240,7 +248,7 @@ func (w *world) shard(group int) string {
 func (w *world) describe() string {
 	lines := []string{"get 2 1 readonly", "mget -2 1 readonly", "add -3 1 write", "raise 3 1 write", "once -4 1 write wraps",
 		"size 1 0 readonly groups_sum", "scan 2 0 readonly groups_scan", "dump 1 0 readonly groups_own", "watch 2 0 fast", "pay 4 1 write waits lifetime_2",
-		"fcall -3 3 write", "fcall|once -7 3 write lifetime_2"}
+		"fcall -3 3 write", "fcall|once -7 3 write lifetime_2", "fcall|give 8 3 write waits lifetime_2 anykey_3", "ticket 2 1 readonly"}
 	if !w.isOld {
 		lines = append(lines, "session.open 3 1 write", "session.settle 4 1 write", "numbered -4 0 write wraps")
 	}
@@ -264,7 +272,7 @@ func (s *store) apply(words []string) (reply string) {
 		s.values[words[1]] += words[2]
 	case "raise":
 		return "-" + words[2] + " now\r\n"
-	case "size":
+	case "size", "ticket":
 		return number(len(s.values))
 	case "scan":
 		return array(bulk(fmt.Sprint((atoi(words[1])+1)%2)), array(bulk(fmt.Sprint(s.leader/3, "/", words[1]))))

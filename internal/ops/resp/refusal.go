@@ -3,6 +3,8 @@ package resp
 import (
 	"net"
 	"strings"
+
+	"instep/gateway/respio"
 )
 
 // Refusal is what an error reply says about its command.
@@ -42,6 +44,7 @@ func Classify(text string) (refusal Refusal, addr string) {
 		}
 		return NeverApplied, addr
 	}
+	text = strings.TrimPrefix(text, respio.ErrAnswered)
 	for start, refusal := range refusals {
 		if strings.HasPrefix(text, start) {
 			return refusal, ""

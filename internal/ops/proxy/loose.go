@@ -1,0 +1,56 @@
+package proxy
+
+import (
+	"maps"
+	"slices"
+)
+
+// A numbered write whose client was told that its outcome is unknown is loose, until its group has settled its number.
+// It could still run, so the commands that must come after it wait: those that touch its slot, and its client's for its group.
+
+// looseWrites has the highest number of a session's loose writes, for each slot and each client that has one.
+type looseWrites struct {
+	bySlot   map[uint16]int64
+	byClient map[*client]int64
+}
+
+// abandon notes that a write which may still run is not sent again. Nothing can end one without a number.
+func (w *looseWrites) abandon(q *request) {
+	if q.number == 0 {
+		return
+	} else if w.bySlot == nil {
+		*w = looseWrites{map[uint16]int64{}, map[*client]int64{}}
+	}
+	w.bySlot[q.slot] = max(w.bySlot[q.slot], q.number)
+	w.byClient[q.client] = max(w.byClient[q.client], q.number)
+}
+
+// release takes off the writes up to a number, and wakes what waits for them.
+func (l *lane) release(settled int64) {
+	if !l.hasLooseWrite() {
+		return
+	}
+	maps.DeleteFunc(l.bySlot, func(_ uint16, number int64) bool { return number <= settled })
+	maps.DeleteFunc(l.byClient, func(_ *client, number int64) bool { return number <= settled })
+	for _, g := range l.proxy.groups {
+		for _, each := range g.lanes {
+			each.wake()
+		}
+	}
+	for _, c := range l.proxy.clients {
+		c.advance()
+	}
+}
+
+func (w *looseWrites) hasLooseWrite() bool { return len(w.bySlot) > 0 }
+
+// followsLooseWrite reports whether a request must wait for one. The group itself orders those that have a number.
+func (p *proxy) followsLooseWrite(q *request) bool {
+	isHeld := func(slot uint16) bool {
+		return slices.ContainsFunc(p.bySlot[slot].lanes, func(l *lane) bool {
+			return l.hasLooseWrite() && (l.bySlot[slot] != 0 || l.byClient[q.client] != 0)
+		})
+	}
+	return q.number == 0 && (isHeld(q.slot) || slices.ContainsFunc(q.otherSlots, isHeld) ||
+		q.isKeyless && slices.ContainsFunc(p.bySlot[q.slot].lanes, (*lane).hasLooseWrite))
+}
