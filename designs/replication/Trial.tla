@@ -7,6 +7,9 @@ EXTENDS Sequential
 CONSTANT Declared
 VARIABLE state
 
+(* `build` puts each declared request here, as [request, name, groups], with its command's name and that setting. *)
+Forms == {}
+
 (* The requests' keys have hash tags. One that is put in braces stands for a key without a tag, which would keep its slot. *)
 IsForeign(k, key) == ClusterSlot(k) # ClusterSlot(key) /\ ClusterSlot(k) # ClusterSlot("{" \o key \o "}")
 
@@ -25,14 +28,18 @@ Unwatched(s) == [s EXCEPT !.strings = Remove(@, Watched)]
 
 Tried(s, c) == LET ran == Performed(Watching(s, c), c) IN [ran EXCEPT !.state = Unwatched(@)]
 
+Succeeds(c, reply) == Assert(reply # CrossSlot, "the message or alarm '" \o c.op \o "' writes a key of another slot than its own, so a node would drop it")
+
 (* The next few messages, or else alarms, run without a failure. *)
 RECURSIVE Drains(_, _)
 Drains(s, most) ==
     LET alarms == AgendaOf(AlarmTable, s.rows, DOMAIN s.rows)
         place == Soonest(alarms)[2]
         due == [s EXCEPT !.now = IF Soonest(alarms)[1] > @ THEN Soonest(alarms)[1] ELSE @]
-    IN CASE Transit(s) # <<>> /\ most > 0 -> Drains(Tried(WithoutMessage(s, 1), UnderWay(s)[1]).state, most - 1)
-         [] alarms # {} /\ most > 0       -> Drains(Unwatched(AfterAlarm(Watching(due, AlarmCommand(place)), place)), most - 1)
+        arrived == Tried(WithoutMessage(s, 1), UnderWay(s)[1])
+        alarm == AlarmCommand(place)
+    IN CASE Transit(s) # <<>> /\ most > 0 -> Succeeds(UnderWay(s)[1], arrived.reply) /\ Drains(arrived.state, most - 1)
+         [] alarms # {} /\ most > 0       -> Succeeds(alarm, Performed(due, alarm).reply) /\ Drains(Unwatched(AfterAlarm(Watching(due, alarm), place)), most - 1)
          [] OTHER                         -> TRUE
 
 Empty == MachineState(<<>>, <<>>, 10000)
@@ -45,10 +52,20 @@ IgnoresOtherSlots(c) ==
     IN Assert(c.key = "" \/ Cardinality({Among(keys) : keys \in {{}, foreign}}) = 1,
               "the command depends on strings of other slots than its first key's; read only arguments that are declared as keys")
 
-MayRun(c) == ~IsReserved(c.op) /\ (LockingOps = {} \/ c.op \in LockingOps \/ \A key \in Keys(c) : ~IsLocked(state, key))
+(* The library runs these itself, and the machine never sees them. *)
+Borrowed == {<<"TICKET", "ticket">>, <<"SCAN", "scan">>, <<"SESSION.OPEN", "_session">>, <<"SESSION.SETTLE", "_settle">>}
+OpsAreFree ==
+    \A form \in Forms : Assert(IsReserved(form.request.op) => <<form.name, form.request.op>> \in Borrowed,
+                               "the library keeps the op '" \o form.request.op \o "' for itself; give the command another")
 
-Init == state = Empty
+(* With neither a key nor `groups`, a read goes to one group alone, whatever it asks about. *)
+Lonely == {form.request : form \in {f \in Forms : f.groups = "" /\ f.request.key = "" /\ IsRead(f.request)}}
+KeepsToOneGroup(c) == c \in Lonely => QueryOn(AtHome([state EXCEPT !.strings = (Watched :> "") @@ @], ClusterSlot("")), c).kind # ""
+
+MayRun(c) == ~IsReserved(c.op) /\ ~Waits(state, c)
+
+Init == state = Empty /\ OpsAreFree
 Next ==
     /\ Drains(state, 4)
-    /\ \E c \in Declared : MayRun(c) /\ state' = Tried(state, c).state /\ (state = Empty => IgnoresOtherSlots(c))
+    /\ \E c \in Declared : MayRun(c) /\ KeepsToOneGroup(c) /\ state' = Tried(state, c).state /\ (state = Empty => IgnoresOtherSlots(c))
 =============================================================================

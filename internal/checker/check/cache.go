@@ -25,14 +25,15 @@ func Cached(ctx context.Context, p *project.Project, opts Options) (*Report, err
 }
 
 type passed struct {
-	Config    string       `json:"config"`
-	Mode      explore.Mode `json:"mode"`
-	Distinct  int64        `json:"distinct_states,omitempty"`
-	Generated int64        `json:"states_generated"`
-	Depth     int          `json:"depth"`
-	Walks     int64        `json:"walks,omitempty"`
-	Seed      uint64       `json:"seed,omitempty"`
-	Hit       stamp.Hits   `json:"hit,omitempty"`
+	Config    string            `json:"config"`
+	Mode      explore.Mode      `json:"mode"`
+	Distinct  int64             `json:"distinct_states,omitempty"`
+	Generated int64             `json:"states_generated"`
+	Depth     int               `json:"depth"`
+	Walks     int64             `json:"walks,omitempty"`
+	Seed      uint64            `json:"seed,omitempty"`
+	Hit       stamp.Hits        `json:"hit,omitempty"`
+	Dropped   []explore.Dropped `json:"dropped,omitempty"`
 }
 
 // cache remembers the checks that pass. A nil one does nothing.
@@ -61,6 +62,7 @@ func (c *cache) recall(checks []project.Check, models []prepared) {
 			models[i].cached = true
 			models[i].result = &explore.Result{
 				Verdict: explore.OK, Mode: p.Mode, Distinct: p.Distinct, Generated: p.Generated, Depth: p.Depth, Walks: p.Walks, Seed: p.Seed, Hit: p.Hit,
+				Dropped: p.Dropped,
 			}
 		}
 	}
@@ -77,6 +79,7 @@ func (c *cache) keep(check project.Check, m prepared) {
 	}
 	err := c.passes[check.Sampled].Put(m.key, passed{
 		Config: filepath.Base(check.Config), Mode: r.Mode, Distinct: r.Distinct, Generated: r.Generated, Depth: r.Depth, Walks: r.Walks, Seed: r.Seed, Hit: r.Hit,
+		Dropped: r.Dropped,
 	})
 	if err != nil && c.say != nil {
 		c.warned.Do(func() { c.say("the result cannot be remembered: " + err.Error()) })

@@ -11,6 +11,8 @@ import (
 	"instep/internal/checker/explore"
 	"instep/internal/front/diag"
 	"instep/internal/front/lower"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/internal/model/project"
 )
 
@@ -32,11 +34,26 @@ func (t trial) failureAlone(ctx context.Context) (*diag.Error, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, d := range model.Defs {
+		if d.Name == "Forms" {
+			d.Body = eval.Literal(t.forms())
+		}
+	}
 	result, err := check.Explore(ctx, model, project.Check{}, explore.Options{NoTrace: true, Workers: 1, MaxStates: statesAlone})
 	if err != nil || ctx.Err() != nil {
 		return nil, cmp.Or(err, context.Cause(ctx))
 	}
 	return cmp.Or(result.Errors...), nil
+}
+
+// forms is the set of the examples, each with what its declaration says of it.
+func (t trial) forms() value.Value {
+	fields := []value.Value{value.String("groups"), value.String("name"), value.String("request")}
+	var forms []value.Value
+	for _, e := range t.examples {
+		forms = append(forms, value.Func(fields, []value.Value{value.String(e.groups), value.String(strings.ToUpper(e.words[0])), e.body}))
+	}
+	return value.Set(forms...)
 }
 
 // needed leaves out the examples that a failure does not need. That takes many trials, so it is for quick ones.

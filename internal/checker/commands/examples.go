@@ -16,9 +16,10 @@ import (
 
 // example is what a client sends, and what the design then reads.
 type example struct {
-	words []string
-	body  value.Value
-	reads bool
+	words  []string
+	body   value.Value
+	reads  bool
+	groups string // the declaration's
 }
 
 func (e example) String() string {
@@ -71,8 +72,10 @@ func examplesOf(s *schema.Schema, port schema.Resource, declared []declare.Comma
 			return err
 		}
 		body := decode(new(wire.NewReader(string(template.Append(nil, values)))), port.Read, s)
-		if !slices.ContainsFunc(all, func(e example) bool { return e.body.Digest() == body.Digest() && e.reads == f.Reads }) {
-			all = append(all, example{words, body, f.Reads})
+		if !slices.ContainsFunc(all, func(e example) bool {
+			return e.body.Digest() == body.Digest() && e.reads == f.Reads && e.groups == f.Groups && e.words[0] == words[0]
+		}) {
+			all = append(all, example{words, body, f.Reads, f.Groups})
 		}
 		return nil
 	}

@@ -37,6 +37,13 @@ func (r *Result) gateApart(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	for _, run := range report.Runs {
+		for _, cut := range run.Dropped {
+			if cut.Steps > 0 {
+				o.progress("note: %s has left out the longest runs: %s", run.Config, cut)
+			}
+		}
+	}
 	if library.Project.Waivers, err = coverMachine(ctx, report, machine); err != nil {
 		return err
 	}

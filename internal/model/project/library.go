@@ -119,6 +119,8 @@ func (p *Project) Source(module, config string, lib []string) lower.Options {
 	}
 	if p.Sample.Trial != "" && module == p.Path(p.Sample.Trial) {
 		o.Adapt = watchLookups
+	} else if p.Sample.Scope != "" {
+		o.Adapt = narrowReads
 	}
 	return o
 }

@@ -2,6 +2,7 @@ package project
 
 import (
 	"slices"
+	"strings"
 
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
@@ -45,4 +46,28 @@ func watched(lookup *ir.Expr, mark, hook *ir.Def) *ir.Expr {
 	body := op(ir.OpAnd, guard, op(lookup.Op, key, op(ir.OpDomain, f)))
 	def := &ir.Def{Name: "Lookup", Pos: lookup.Pos, Params: []*ir.Bound{f.Bound, key.Bound}, Body: body}
 	return call(def, lookup.Args[1].Args[0], lookup.Args[0])
+}
+
+// narrowReads lets a library's model demand more of a machine's reads than nodes do. If it defines MayAlsoRead, then
+// that must hold wherever MayRead must, in each instance. A configuration could only replace the nodes' own test.
+func narrowReads(model *lower.Loaded) error {
+	hook := slices.IndexFunc(model.Design.Defs, func(d *ir.Def) bool { return d.Name == "MayAlsoRead" })
+	if hook < 0 {
+		return nil
+	}
+	also := model.Design.Defs[hook]
+	tests := map[*ir.Def]bool{}
+	ir.Reach(func(e *ir.Expr) {
+		if e.Op == ir.OpCall && strings.HasSuffix("!"+e.Def.Name, "!MayRead") && len(e.Args) == len(also.Params) {
+			tests[e.Def] = true
+		}
+	}, model.Design.Model.Next)
+	for test := range tests {
+		more := &ir.Expr{Op: ir.OpCall, Pos: test.Pos, Def: also}
+		for _, param := range test.Params {
+			more.Args = append(more.Args, &ir.Expr{Op: ir.OpBound, Pos: test.Pos, Bound: param})
+		}
+		test.Body = &ir.Expr{Op: ir.OpAnd, Pos: test.Pos, Args: []*ir.Expr{test.Body, more}}
+	}
+	return nil
 }

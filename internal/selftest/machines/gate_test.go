@@ -83,7 +83,7 @@ func TestAMistakeGivesAShortCounterexampleThatNamesItsCommands(t *testing.T) {
 
 func TestAnArmThatNoExampleReachesIsAHole(t *testing.T) {
 	t.Parallel()
-	for depth, want := range map[string]int{"8": 0, "3": 4} {
+	for depth, want := range map[string]int{"8": 0, "3": 3} {
 		p := ownChecks(edited(t, "bank", "Depth == 8", "Depth == "+depth))
 		report := must(check.All(t.Context(), p, check.Plan(p), check.Options{}))
 		var found []string
@@ -162,10 +162,17 @@ func TestACommandMustKeepToWhatIsDeclared(t *testing.T) {
 		edit(t, filepath.Join(dir, project.FileName), old, now)
 		return must(project.Open(dir))
 	}
+	keyless := edited(t, "bank", "IN IF ~Accounts!Has(s, c.key)", `IN IF c.key = "" THEN Number(IF Accounts!Has(s, c.args[1]) THEN 1 ELSE 0) ELSE IF ~Accounts!Has(s, c.key)`).Dir
+	edit(t, filepath.Join(keyless, project.FileName), "HELD account:key", "HELD account")
+	edit(t, filepath.Join(keyless, project.FileName), `"held", key |-> account`, `"held", args |-> <<account>>`)
 	for want, p := range map[string]*project.Project{
 		"": edited(t, "bank"),
 		"a run of [`OPEN {k} 0` `HOLD {k} 1 1 1 1`]": declaring("HOLD from:key to:key", "HOLD from:key to"),
 		"reads a whole table":                        edited(t, "bank", "IF Accounts!Has(s, k) THEN", `IF k \in DOMAIN Accounts!All(s) THEN`),
+		"keeps the op 'join'":                        declaring(`op |-> "open"`, `op |-> "join"`),
+		"keeps the op 'ticket'":                      declaring(`op |-> "held"`, `op |-> "ticket"`),
+		"as a key\", if a client sends `HELD 1`":     must(project.Open(keyless)),
+		"'credit' writes a key of another slot":      edited(t, "bank", "Does(Ok, <<Add(s, to, amount, 0)>>)", `Does(Ok, <<Add(s, to, amount, 0), Erase(from)>>)`),
 		"with reads = true":                          edited(t, "bank", `c.op \in {"balance", "held"}`, `c.op = "balance"`),
 		"with reads = false":                         declaring("reads = true", ""),
 		`tables have the name "a"`:                   edited(t, "bank", `Name <- "h"`, `Name <- "a"`),
