@@ -114,7 +114,7 @@ If it is false in only some, that is a gap until the recording decides:
 | Only a later event on another machine, or after the time of day has gone back | Stays in doubt, since the clocks may differ |
 | That a node which recorded no stop did not answer the booting host within 2 s, or that a release before 0.4.0 booted | Stays in doubt |
 
-Each version of the design is held to its own invariants. While a group runs two versions, those that both have must hold as one of them reads the state, through the migrations. `InMixedModel` is `TRUE` then.
+Each version of the design is held to its own invariants. While a group runs two versions, those that both have must hold as one of them reads the state, through the migrations. `InMixedModel` is `TRUE` then. Any other [is a gap](bugs/a-dead-machine-switches-an-upgrades-new-invariant-off.md) if it does not hold while the nodes that lack it are dead.
 
 `check`, `build` and `simulate` do so too. With small values, every run of a step is compared. With large ones, each rewritten statement of each node has a budget:
 over 100,000 puts to a growing table, or about 4 million elements of values that the design's spelling builds anew. Its comparisons then go on in bursts, and whenever the variable reaches a new size, four times for each doubling.

@@ -5,21 +5,24 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 
+	"instep/internal/trace/feed"
 	"instep/internal/trace/verify"
 )
 
 type logCmd struct {
 	recordingFlags
-	Node int    `required:"" placeholder:"N" help:"The node, as status numbers it."`
-	From int64  `default:"1" help:"The first event."`
-	To   int64  `placeholder:"N" help:"The last event. The default is the end of the log."`
-	At   int64  `placeholder:"EVENT" help:"Only this event."`
-	Eval string `placeholder:"EXPR" help:"Add the value of a TLA+ expression on the node's variables after each event."`
+	Node  int     `required:"" placeholder:"N" help:"The node, as status numbers it."`
+	From  int64   `default:"1" help:"The first event."`
+	To    int64   `placeholder:"N" help:"The last event. The default is the end of the log."`
+	At    int64   `placeholder:"EVENT" help:"Only this event."`
+	Clock *uint64 `placeholder:"N" help:"Read the log that the node had at this clock, such as first_bad.clock of verify --json; 0 is its last log."`
+	Eval  string  `placeholder:"EXPR" help:"Add the value of a TLA+ expression on the node's variables after each event."`
 }
 
 func (c *logCmd) Run(ctx context.Context, out *Output) error {
-	q := verify.Query{Node: c.Node, From: c.From, To: c.To, Expr: c.Eval, Redact: c.Redact}
+	q := verify.Query{Node: c.Node, From: c.From, To: c.To, Expr: c.Eval, Redact: c.Redact, RequiresVersion: c.Design == ""}
 	if c.At != 0 {
 		q.From = c.At
 		q.To = c.At
@@ -36,6 +39,9 @@ func (c *logCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	recording := c.recordingOf(node.Group)
+	if q.Clock, err = c.chooseLog(&recording, node.Host, q); err != nil {
+		return err
+	}
 	buffered := bufio.NewWriter(out.Stdout)
 	events := []verify.Event{}
 	lines := json.NewEncoder(buffered)
@@ -62,6 +68,19 @@ func (c *logCmd) Run(ctx context.Context, out *Output) error {
 	}
 	out.Progress("%v", failure)
 	return Violation
+}
+
+// chooseLog gives the query's Clock. Numbers begin again on each disk, so those alone may not say which events are meant.
+func (c *logCmd) chooseLog(recording *feed.Recording, host int, q verify.Query) (uint64, error) {
+	if c.Clock != nil {
+		return *c.Clock, nil
+	}
+	ends, err := recording.EarlierLogs(host)
+	if len(ends) > 0 && (q.From > 1 || q.To != 0) {
+		err = fmt.Errorf("node %d has had several logs, each with its own numbers: give --clock with first_bad.clock of `instep verify --json`, "+
+			"with one of %v for an earlier log, or with 0 for the last", c.Node, ends)
+	}
+	return 0, err
 }
 
 // maxListed bounds the events that log holds in memory for --json.

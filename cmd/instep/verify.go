@@ -71,7 +71,7 @@ type verifyCmd struct {
 	recordingFlags
 	Follow     bool     `help:"Keep up with a running cluster until it stops or Ctrl-C, and let it delete what has been checked."`
 	Invariant  []string `sep:"none" placeholder:"FORMULA" help:"Also evaluate this after every step of each group. May be repeated."`
-	Lost       *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
+	Lost       *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure, unless it has taken their nodes."`
 	SkipMacros bool     `help:"Hold resources to the real ones' rules only, and do not execute the design's own mapping macros."`
 	Sample     bool     `help:"Evaluate invariants of several nodes or of large values only now and then, as a busy checker does. It may miss a short violation."`
 	HTML       string   `path:"" name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
@@ -264,6 +264,7 @@ func (c *verifyCmd) replay(ctx context.Context, out *Output, design *verify.Desi
 		return nil, err
 	}
 	whole := verify.Merge(results...)
+	whole.RequireAStep()
 	whole.Seconds = time.Since(began).Seconds()
 	return whole, nil
 }

@@ -131,6 +131,8 @@ func TestADeadMachinesNodesAreRebuilt(t *testing.T) {
 	f.requireSaid(f.start("m1").ends(1), "machine m1 was removed")
 	judge.ends(0)
 	f.instep("verify").ends(0)
+	f.instep("verify", "--lost", "0").ends(0)
+	f.requireSaid(f.instep("verify", "--lost", "1").ends(1), "no listed fault explains that")
 }
 
 func TestADeadMachineStaysWhileItsGroupsMajorityHasAHollowNode(t *testing.T) {

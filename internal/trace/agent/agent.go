@@ -18,6 +18,8 @@ import (
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/freshness"
+	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/verdict"
 	"instep/internal/trace/feed"
 )
@@ -27,6 +29,7 @@ type Machines struct {
 	// Client calls the machines' hosts, or their Serve.
 	Client  *admin.Client
 	cluster *deploy.Cluster
+	local   fs.FS
 	remote  map[string]fs.FS // by name: those that are not in the cluster's folder here
 	// oldKeepers lists the machines that have copies of release 0.3.0, which could be on any.
 	oldKeepers func() []string
@@ -39,7 +42,7 @@ func Running(ctx context.Context, c *deploy.Cluster) (*Machines, error) {
 		return nil, err
 	}
 	client.KeepConnections()
-	m := &Machines{Client: client, cluster: c, remote: map[string]fs.FS{}}
+	m := &Machines{Client: client, cluster: c, local: localFiles(c), remote: map[string]fs.FS{}}
 	isHere := map[string]bool{"": true}
 	for _, h := range c.Hosts {
 		_, missing := os.Stat(c.DataDir(h.ID))
@@ -64,6 +67,17 @@ func Running(ctx context.Context, c *deploy.Cluster) (*Machines, error) {
 		return keepers
 	})
 	return m, nil
+}
+
+// localFiles gives those of the cluster's folder here. All copies of a folder find the same witnesses in a machine's
+// memory, but those say something only of the one in which their hosts have run last.
+func localFiles(c *deploy.Cluster) fs.FS {
+	return mirror.UnwitnessedFiles(c, slices.DeleteFunc(c.HostIDs(), func(id int) bool {
+		host := freshness.Host{Machine: machine.Machine{Cluster: c}, ID: id}
+		away := host.RequireHome()
+		owns, _ := host.OwnsWitness() // a mark that cannot be read shows no other owner
+		return owns && !errors.Is(away, freshness.ErrCopy) && !errors.Is(away, freshness.ErrRetired)
+	}))
 }
 
 // each calls visit for all the remote machines at once.
@@ -120,7 +134,7 @@ func (m *Machines) Recording(share verdict.Share) feed.Recording {
 		if files := m.remote[machine]; files != nil {
 			return files
 		}
-		return mirror.Files(m.cluster)
+		return m.local
 	})
 }
 

@@ -40,7 +40,7 @@ func addressOf(c *deploy.Cluster, machine string, port int) (string, error) {
 // handler serves this machine's files and reports as its hosts do, to calls that are signed with the cluster's secret.
 func handler(c *deploy.Cluster) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+mirror.FilesPath, mirror.FilesHandler(mirror.Files(c)))
+	mux.Handle("POST "+mirror.FilesPath, mirror.FilesHandler(localFiles(c)))
 	mux.HandleFunc("POST "+admin.ReportsPath, func(w http.ResponseWriter, r *http.Request) {
 		var query admin.ReportsQuery
 		if json.NewDecoder(r.Body).Decode(&query) == nil {

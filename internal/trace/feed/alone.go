@@ -20,6 +20,24 @@ func (r Recording) LogAt(host int, clock uint64) (fs.FS, error) {
 	return p.Dir, nil
 }
 
+// EarlierLogs gives the last clock of each copy whose events are numbered apart from those of the host's last log:
+// it is of a disk that has been replaced, or that has gone back since.
+func (r *Recording) EarlierLogs(host int) (ends []uint64, _ error) {
+	parts, err := newCursor(r, host, &ReadOptions{}).list()
+	if parts = slices.DeleteFunc(parts, (*Part).IsEmpty); err != nil || len(parts) == 0 {
+		return nil, err
+	}
+	last := parts[len(parts)-1]
+	for _, p := range parts[:len(parts)-1] {
+		hasForked := p.Last().BranchID() != last.Last().BranchID() && p.listed.End.Position > last.First().Start.Position && !last.contains(p)
+		if p.First().Log != last.First().Log || hasForked {
+			ends = append(ends, p.listed.End.Clock)
+		}
+	}
+	slices.Sort(ends)
+	return slices.Compact(ends), nil
+}
+
 // PartAt lists the part that has a host's events at a clock, or else its last.
 func (r *Recording) PartAt(host int, clock uint64) (*Part, error) {
 	parts, err := newCursor(r, host, &ReadOptions{}).list()

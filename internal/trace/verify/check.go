@@ -181,7 +181,7 @@ func (c *Check) begin() error {
 		})
 	}
 	parts, err := c.logs.List()
-	if err == nil && o.Follow && !o.Foreign {
+	if err == nil && !o.Foreign {
 		err = requireVersions(parts, &c.recording)
 	}
 	if err == nil {

@@ -117,8 +117,10 @@ type Query struct {
 	Expr     string // if set, it is evaluated on the node's state after each
 	Redact   bool   // leave out the values
 	Limit    int    // of the bytes shown of a value; 0 is none
+	Clock    uint64 // if set, the events are in the log that the host had then, and not in its last
+	// RequiresVersion says that the design is the folder's own, so the log must be of a version that the folder has.
+	RequiresVersion bool
 
-	clock uint64 // if set, the events are in the log that the host had then, and not in its last
 	until uint64 // if set, the replay ends with the last block up to this clock
 }
 
@@ -274,11 +276,17 @@ func trace(ctx context.Context, d *Design, recording feed.Recording, q Query, vi
 		return nil, err
 	}
 	id, place := row.Host, record.NodeID{Group: row.Group, Index: row.Index}
-	p, err := recording.PartAt(id, q.clock)
+	p, err := recording.PartAt(id, q.Clock)
 	if err != nil {
 		return nil, err
 	}
-	m, err := bindVersions(d, map[int][]*feed.Part{id: {p}}, &recording)
+	parts := map[int][]*feed.Part{id: {p}}
+	if q.RequiresVersion {
+		if err := requireVersions(parts, &recording); err != nil {
+			return nil, err
+		}
+	}
+	m, err := bindVersions(d, parts, &recording)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func (r *run) explainSending(ctx context.Context, d *Design, f *Failure) {
 	if s == nil {
 		return
 	}
-	q := Query{Node: s.Node, From: s.Event, To: s.Event, Redact: r.Redact, Limit: brief, clock: f.Clock}
+	q := Query{Node: s.Node, From: s.Event, To: s.Event, Redact: r.Redact, Limit: brief, Clock: f.Clock}
 	_, _ = trace(context.WithoutCancel(ctx), d, r.recording, q, func(e Event) error {
 		f.Trail = append(f.Trail, e)
 		if i := slices.IndexFunc(e.Effects, func(e Effect) bool { return e.Kind == "write" && e.message == s.Digest }); i >= 0 && s == f.Sent {
@@ -66,7 +66,7 @@ func (r *run) explainEvent(ctx context.Context, d *Design, f *Failure) {
 		return
 	}
 	ctx = context.WithoutCancel(ctx)
-	q := Query{Node: f.Node, To: f.Event, Redact: r.Redact, Limit: brief, clock: f.Clock}
+	q := Query{Node: f.Node, To: f.Event, Redact: r.Redact, Limit: brief, Clock: f.Clock}
 	events, n, err := recent(ctx, d, r.recording, q)
 	if err != nil || len(events) == 0 || events[len(events)-1].Event != f.Event {
 		return

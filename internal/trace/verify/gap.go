@@ -38,7 +38,7 @@ type Gap struct {
 	Node   int     `json:"node"` // -1 for all
 	After  int64   `json:"after_event"`
 	Reason string  `json:"reason"` // for people
-	// Invariant is the one that is LeftToModel or Excused.
+	// Invariant is the one that is LeftToModel or Excused, or Unjudged for a dormant node.
 	Invariant string `json:"invariant,omitempty"`
 	// Loss is set if the events are Lost or Abandoned.
 	Loss feed.Severity `json:"-"`

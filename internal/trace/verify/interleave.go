@@ -234,6 +234,7 @@ func (g *group) testStep(mover *node, due []*invariant) {
 func (g *group) testWhole(v *views, nodes []*node, inv *invariant) {
 	in := g.interleaving
 	if !v.cuts[0].isDue(inv.text) {
+		g.testUndue(v.cuts[0], inv.text)
 		return
 	}
 	if f := g.find(v, nodes, inv.text, in.findings); f != nil {

@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"instep/internal/model/eval"
@@ -10,8 +11,20 @@ import (
 
 // What is beyond a limit of the evaluator may be right or wrong, so it makes a gap, and never a failure.
 
+const cannotFollow = "since the evaluator cannot follow"
+
 func notJudged(what string, limit *eval.Error) string {
-	return fmt.Sprintf("%s is not judged, since the evaluator cannot follow: %s: %s", what, limit.Pos, limit.Msg)
+	return fmt.Sprintf("%s is not judged, %s: %s: %s", what, cannotFollow, limit.Pos, limit.Msg)
+}
+
+// quoting matches the ends of those reasons of gaps that have a message of the evaluator, which may quote recorded values.
+var quoting = regexp.MustCompile(`(?s)(` + cannotFollow + `(?:: \S+:\d+:\d+)?|` + noLongerHeld + ` \S+): .*`)
+
+// redactGaps leaves those messages out. It goes by the text, which is all that the marks have.
+func (r *Result) redactGaps() {
+	for i, gap := range r.Gaps {
+		r.Gaps[i].Reason = quoting.ReplaceAllString(gap.Reason, "$1 (values are left out)")
+	}
 }
 
 // noteLimit notes a gap at the first event at which something could not be judged.

@@ -267,9 +267,11 @@ func (g *group) giveUp(box *modelBox, a *access, reason string) {
 	}
 }
 
+const noLongerHeld = "its reads are no longer held against the macro"
+
 // unheld notes the gap that begins where an access's macro is given up.
 func (n *node) unheld(a *access, reason string) {
-	n.gapAfter(a.at.event-1, Unjudged, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason))
+	n.gapAfter(a.at.event-1, Unjudged, fmt.Sprintf("%s %s: %s", noLongerHeld, a.site.view.Macro, reason))
 }
 
 // receive reports false if the model could not have yielded the message.

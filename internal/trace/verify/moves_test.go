@@ -32,3 +32,14 @@ func TestAForkGoesOnFromTheMarkOfItsNearestAncestor(t *testing.T) {
 		t.Error("a check that has missed a move would drop the fork's mark")
 	}
 }
+
+func TestAnEmptyLogDoesNotTakeBackWhatAnEarlierLifeSent(t *testing.T) {
+	h := &host{prior: &mark{Bookmark: feed.Bookmark{Places: feed.History{{Clock: 100}}}}}
+	for past, want := range map[uint64]bool{99: false, 100: true} {
+		n := &node{host: h}
+		n.past = past
+		if got := n.hasSentBefore(transit{}, 0); got != want {
+			t.Errorf("after a part that ended at %d: %t", past, got)
+		}
+	}
+}

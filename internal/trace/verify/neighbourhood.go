@@ -16,7 +16,7 @@ import (
 func Neighbourhood(ctx context.Context, d *Design, recording feed.Recording, f *Failure, redact bool) []Event {
 	lanes := make([][]Event, recording.Replicas)
 	parallel.For(runtime.GOMAXPROCS(0), len(lanes), func(_, i int) {
-		q := Query{Node: recording.Table.NodeID(f.Group, i), From: math.MaxInt64, Redact: redact, Limit: brief, clock: f.Clock, until: f.Clock}
+		q := Query{Node: recording.Table.NodeID(f.Group, i), From: math.MaxInt64, Redact: redact, Limit: brief, Clock: f.Clock, until: f.Clock}
 		if q.Node == f.Node {
 			q.To = f.Event
 		} else if n, err := trace(ctx, d, recording, q, nil); err == nil {

@@ -182,6 +182,7 @@ func (n *node) replayItem(s *seat, events string) bool {
 	if n.item.Boot != nil {
 		n.hostBoot(n.item.Boot)
 	}
+	n.noteAwake()
 	before := n.tally
 	for n.in = wire.NewReader(events); n.in.Offset() < len(events); {
 		if e := record.ReadEvent(&n.in); e.Tag.IsNote() {

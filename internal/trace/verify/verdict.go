@@ -79,7 +79,7 @@ func (r *run) verdict() *Result {
 		result.Stepwise = r.stepwise(result.Invariants, result.CheckedBefore)
 	}
 	if f := result.FirstBad; f != nil && f.Limit {
-		reason := fmt.Sprintf("the check ends here, since the evaluator cannot follow: %s: %s", f.Pos, f.Reason)
+		reason := fmt.Sprintf("the check ends here, %s: %s: %s", cannotFollow, f.Pos, f.Reason)
 		result.FirstBad = nil
 		result.Gaps = append(result.Gaps, Gap{Kind: Limit, Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason})
 	}
@@ -88,11 +88,27 @@ func (r *run) verdict() *Result {
 	if r.behind {
 		result.Gaps = append(result.Gaps, RunGap(Unfinished, "the check was interrupted before it had caught up with the logs"))
 	}
-	if r.concluded && result.Steps == 0 && result.CheckedBefore == 0 && len(result.Gaps) == 0 {
-		result.Gaps = append(result.Gaps, RunGap(Unfinished, "the recording holds no step"))
+	if r.Foreign && r.model != nil && len(r.model.lineage.models) > 1 {
+		result.Gaps = append(result.Gaps, RunGap(Unjudged, ofOtherVersions))
+	}
+	if r.Redact {
+		result.redactGaps()
 	}
 	result.decide()
+	if r.concluded && (r.Groups == nil || len(r.Groups) == r.recording.Groups) {
+		result.RequireAStep()
+	}
 	return result
+}
+
+const ofOtherVersions = "the run has events of other versions of the design, which were held against those, and not against the given one"
+
+// RequireAStep takes a pass back if it rests on no step. It is for the verdict on all of a cluster's groups, since some may be idle.
+func (r *Result) RequireAStep() {
+	if r.Result == Pass && r.Steps == 0 && r.CheckedBefore == 0 {
+		r.Gaps = append(r.Gaps, RunGap(Unfinished, "the recording holds no step"))
+		r.decide()
+	}
 }
 
 // startTime is how long a follower that has just begun withholds its verdict for a host that it has not found.
@@ -185,7 +201,7 @@ func (r *run) sortGaps(result *Result) {
 	result.Gaps = []Gap{}
 	for _, gap := range all {
 		result.Unrecorded += gap.Messages
-		if gap.isLoss() && r.Losses != nil && !slices.Contains(r.Losses, gap.Host) && result.FirstBad == nil {
+		if gap.isLoss() && !r.mayHaveLost(gap.Host) && result.FirstBad == nil {
 			result.FirstBad = r.unexplained(gap)
 		}
 		if gap.Loss.Unwatched && gap.AtMost > maxUnwatched && !r.isBlackout(gap, all) {
@@ -201,6 +217,12 @@ func (r *run) sortGaps(result *Result) {
 			result.Gaps = append(result.Gaps, gap)
 		}
 	}
+}
+
+// mayHaveLost reports whether Losses allows a gap in a host's log, which has the past of the hosts that its nodes came from.
+func (r *run) mayHaveLost(host int) bool {
+	isListed := func(host int) bool { return slices.Contains(r.Losses, host) }
+	return r.Losses == nil || isListed(host) || slices.ContainsFunc(r.recording.Hosts[host].Ancestors, isListed)
 }
 
 func (r *run) groupOf(node int) *group { return r.group(r.recording.Table.Nodes[node].Group) }

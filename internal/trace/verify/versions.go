@@ -147,7 +147,7 @@ func (v *lineage) Foresee(host int, spans ...feed.Span) error {
 	return nil
 }
 
-// requireVersions keeps a follower from judging by the wrong design, on a machine that has missed an upgrade.
+// requireVersions keeps a check from judging by the wrong design, in a folder that has missed an upgrade.
 func requireVersions(parts map[int][]*feed.Part, recording *feed.Recording) error {
 	if recording.Installed == nil {
 		return nil
@@ -159,7 +159,8 @@ func requireVersions(parts map[int][]*feed.Part, recording *feed.Recording) erro
 		}
 		hash := own[len(own)-1].Last().Schema.Hash
 		if installed != "" && hash != installed && !recording.HasSources(hash) {
-			return fmt.Errorf("host %d runs a version of the design that this folder has not been sent; `instep upgrade` sends it", host)
+			return fmt.Errorf("host %d runs a version of the design that this folder has not been sent; "+
+				"use the folder of a machine that runs it, or have `instep upgrade` send it", host)
 		}
 	}
 	return nil

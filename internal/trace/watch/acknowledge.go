@@ -42,6 +42,16 @@ func Acknowledge(ctx context.Context, c *deploy.Cluster) (failures int, err erro
 	return failures, nil
 }
 
+// repeatsAcknowledged reports whether a worker has failed where an operator has had the check go on. Only the machine
+// that was checking then has fetched the checkpoints after the failure, so any other begins before it.
+func (d *duty) repeatsAcknowledged(u *update) bool {
+	if u.Result != verdict.Fail || d.skipped {
+		return false
+	}
+	bad := detailOf(&verdict.Report{Findings: u.Findings}).FirstBad
+	return bad != nil && d.report.Acknowledged > 0 && bad.Clock <= d.report.AcknowledgedAt
+}
+
 // publishToCheckers succeeds if any of a share's checkers has taken the report.
 func publishToCheckers(ctx context.Context, client *admin.Client, share verdict.Share, r *verdict.Report) error {
 	var refusals []error

@@ -42,6 +42,7 @@ type duty struct {
 	report   *verdict.Report // nil while another machine checks the share
 	rival    *verdict.Report // another machine's, from which the next worker is to go on, or nil
 	advanced bool            // a worker has added to the report
+	skipped  bool            // one has been started past an acknowledged failure
 	sent     time.Time
 	needed   time.Time // when another checker was last too slow to do without this one
 	doubted  time.Time // since when updates have had a new gap that a silent host may close
@@ -184,7 +185,7 @@ func (d *duty) takeOver(ctx context.Context) error {
 			return err
 		}
 	}
-	d.advanced = false
+	d.advanced, d.skipped = false, false
 	if best.Result != verdict.Fail {
 		best.Machine = d.name // a failure goes on naming the machine with its evidence
 	}
@@ -223,6 +224,11 @@ func (d *duty) collect(ctx context.Context) bool {
 	u := p.take()
 	if u != nil && u.Hosts != nil && !slices.Equal(u.Hosts, d.share.Hosts) {
 		d.stopWorker() // nodes have moved, so this duty is about to end
+		return false
+	}
+	if u != nil && d.repeatsAcknowledged(u) {
+		d.stopWorker()
+		d.report.Skips = true
 		return false
 	}
 	if u != nil && !exited && slices.ContainsFunc(u.Awaited, d.keeper.HasShed) {
@@ -332,6 +338,7 @@ func (d *duty) start() {
 	switch {
 	case d.report.Skips:
 		args = append(args, "--skip-failure")
+		d.skipped = true
 		d.keeper.Prepare(true)
 	case d.mustSkipBacklog():
 		d.log.Warn("the unchecked events need more memory than the hosts can leave, and are skipped", "share", d.share.ID)

@@ -64,13 +64,7 @@ func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
 		return err
 	}
 	room := free / evidenceShare
-	kept := *w.cluster
-	kept.Dir = dir
-	// The folder has none of the cluster's credentials.
-	kept.Secret = "evidence"
-	kept.Password = "evidence"
-	kept.LastPassword = ""
-	kept.TLS = deploy.TLS{}
+	kept := withoutCredentials(w.cluster, dir)
 	err = errors.Join(kept.Save(), os.CopyFS(filepath.Join(dir, "design"), os.DirFS(filepath.Join(w.cluster.Dir, "design"))))
 	hosts := []int{bad.Host}
 	for _, n := range w.cluster.Group(bad.Group) {
@@ -87,6 +81,14 @@ func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
 		err = errors.Join(err, failed)
 	}
 	return err
+}
+
+// withoutCredentials is what a folder of evidence needs of a cluster's file. It names each field, so that no new one gets there unseen.
+func withoutCredentials(c *deploy.Cluster, dir string) *deploy.Cluster {
+	return &deploy.Cluster{
+		Version: c.Version, ID: c.ID, Revision: c.Revision, Layout: c.Layout, Ports: c.Ports, Settings: c.Settings, Table: c.Table,
+		Secret: "evidence", Password: "evidence", Dir: dir,
+	}
 }
 
 // keepLog copies the files that it takes to replay one node up to a clock, as far as there is room.

@@ -122,8 +122,10 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 			result.Nodes = len(shares[i].Groups) * c.Replicas
 		}
 		if isBehind(r) {
-			result.Result = verify.Gaps
 			result.Gaps = append(result.Gaps, verify.RunGap(verify.Unfinished, lag(shares[i], r)))
+		} else if r.Result == verdict.None {
+			reason := fmt.Sprintf("machine %s has checked nothing of groups %v, as with no_check; `instep verify --replay` checks them here", r.Machine, shares[i].Groups)
+			result.Gaps = append(result.Gaps, verify.RunGap(verify.Unfinished, reason))
 		}
 		results = append(results, result)
 	}

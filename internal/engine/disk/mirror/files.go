@@ -55,9 +55,15 @@ func sub(files fs.FS, folder string) fs.FS {
 }
 
 // Files gives this machine's Files.
-func Files(c *deploy.Cluster) fs.FS { return localFiles{c} }
+func Files(c *deploy.Cluster) fs.FS { return localFiles{cluster: c} }
 
-type localFiles struct{ cluster *deploy.Cluster }
+// UnwitnessedFiles is Files without what some hosts have in the machine's memory: their witnesses and their tails.
+func UnwitnessedFiles(c *deploy.Cluster, hosts []int) fs.FS { return localFiles{c, hosts} }
+
+type localFiles struct {
+	cluster     *deploy.Cluster
+	unwitnessed []int
+}
 
 // Open implements fs.FS.
 func (l localFiles) Open(name string) (fs.File, error) {
@@ -70,9 +76,11 @@ func (l localFiles) Open(name string) (fs.File, error) {
 	case !fs.ValidPath(name):
 	case top == copiesFolder || slices.Contains(deploy.ProgramFolders, top):
 		return os.DirFS(c.Dir).Open(name)
+	case top == "data" && slices.Contains(l.unwitnessed, host):
+		return os.DirFS(c.DataDir(host)).Open(path.Clean(file))
 	case top == "data" && isHost:
 		return record.DirFS(c.DataDir(host), c.Witness(host)).Open(path.Clean(file))
-	case top == "witness" && isHost:
+	case top == "witness" && isHost && !slices.Contains(l.unwitnessed, host):
 		return os.Open(c.Witness(host))
 	case top == "receipt" && isHost:
 		return os.Open(c.Receipt(host))
