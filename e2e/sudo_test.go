@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -96,4 +97,19 @@ func TestRootStaysRootInAFolderThatIsNoClusters(t *testing.T) {
 		t.Error("the checks are not remembered")
 	}
 	requireServiceOwns(t, cache)
+}
+
+func TestAUsersProgramGetsNothingOfRootsEnvironment(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/tickets"), "--unchecked")
+	instep(t, 0, "down", "--dir", c.Dir)
+	giveToService(t, c.Dir)
+	start := exec.Command(tool, "up", "--dir", c.Dir)
+	start.Env = append(os.Environ(), "DEPLOY_TOKEN=hush", "INSTEP_TOKEN=hush", "GOGC=150")
+	if said, err := start.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	if got := string(must1(os.ReadFile(fmt.Sprintf("/proc/%d/environ", c.status()[0].Pid)))); strings.Contains(got, "hush") || !strings.Contains(got, "GOGC=150") {
+		t.Error("the host has root's private variables, or lacks GOGC")
+	}
 }

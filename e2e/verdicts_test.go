@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"instep/internal/engine/process/deploy"
 	reports "instep/internal/engine/process/verdict"
@@ -97,26 +96,18 @@ func TestAGivenDesignPassesNoStepOfAnotherVersion(t *testing.T) {
 
 func TestADeadMachineSwitchesNoNewInvariantOff(t *testing.T) {
 	t.Parallel()
-	first := design(t, "testdata/gauge")
-	edit(t, filepath.Join(first, "instep.toml"), `["NotNegative"]`, "[]")
-	later := laterGauge(t)
-	for _, dir := range []string{first, later} {
-		edit(t, filepath.Join(dir, "instep.toml"), `Size = "3"`, `Size = "5"`)
-	}
-	const here = "127.0.0.1"
-	f := planFleet(t, first, "replicas = 5\ngroups = 1\nlayout = 'host'\n", here, here, here, here, here)
+	const here, added = "127.0.0.1", "applied[1] + applied[2] < 100"
+	dir := design(t, "../designs/kv")
+	f := planFleet(t, dir, "replicas = 5\ngroups = 1\nlayout = 'host'\n", here, here, here, here, here)
 	f.runAll("--found")
-	f.awaitRunning()
-	f.setLevel(2, 1)
-	f.awaitPass()
-	f.loseMachine(2)
-	instep(t, 0, "upgrade", later, "--dir", f.dirs[0], "--unchecked")
-	time.Sleep(3 * time.Second) // a node counts as running for two
-	f.setLevel(0, 4)
-	answers(t, 0, "NotNegative evaluated", "verify", "--dir", f.dirs[0], "--replay")
-	f.setLevel(0, -5, 5)
-	answers(t, 3, "NotNegative does not hold", "verify", "--dir", f.dirs[0])
-	answers(t, 3, "NotNegative does not hold", "verify", "--dir", f.dirs[0], "--replay")
+	f.awaitSure()
+	instep(t, 0, "down", "--dir", f.dirs[4])
+	edit(t, filepath.Join(dir, "instep.toml"), "invariants = [", "invariants = ['"+added+"', ")
+	instep(t, 0, "upgrade", dir, "--dir", f.dirs[0], "--unchecked")
+	answers(t, 0, added, "verify", "--dir", f.dirs[0])
+	f.keepWriting()()
+	answers(t, 3, added+" does not hold", "verify", "--dir", f.dirs[0], "--replay")
+	answers(t, 3, added+" does not hold", "verify", "--dir", f.dirs[0])
 }
 
 func TestASavedCopyIsNotHeldAgainstItsOriginalsWitness(t *testing.T) {

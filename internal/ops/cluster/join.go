@@ -36,6 +36,8 @@ func (i *Invitation) String() string {
 func (f *Folder) Invite(ctx context.Context, valid time.Duration) (*Invitation, error) {
 	if _, err := f.requireMobile(ctx); err != nil {
 		return nil, err
+	} else if _, err := f.catchUp(ctx, f.HostIDs(), nil); err != nil { // a token is of the cluster's last departure
+		return nil, err
 	}
 	var err error
 	for _, host := range f.OnePerMachine(f.HostIDs()) {

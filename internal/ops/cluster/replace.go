@@ -108,14 +108,11 @@ func (f *Folder) replace(ctx context.Context, addresses map[string]string, isRes
 	if len(r.awaited) > 0 {
 		return r, nil
 	}
-	switch err := f.renewSecret(ctx, present, r.Machines); {
-	case errors.Is(err, ErrUnconfirmed):
-		r.Warning += fmt.Sprintf("The secret on the old machines' disks still works, until \"instep rotate finish\" succeeds: %v\n", err)
-	case err != nil:
+	warning, err := f.endDeparted(ctx, present, r.Machines)
+	if err != nil {
 		return nil, err
-	default:
-		r.Warning += "The cluster has a new secret, so also copy cluster.toml to any other folder from which you run the tools.\n"
 	}
+	r.Warning += warning
 	return r, nil
 }
 

@@ -93,7 +93,7 @@ func TestAMajorityIsNeverSaidToBeFenced(t *testing.T) {
 			t.Fatalf("two dead machines of three: %+v", r)
 		}
 	}
-	if f.file(0).Replacements() != 2 {
+	if f.file(0).Departures() != 2 {
 		t.Error("the machine that stays does not know the new addresses")
 	}
 }

@@ -24,6 +24,8 @@ type Resized struct {
 	Forgotten []string `json:"forgotten,omitempty"`
 	// Spares lists the named machines that hold no node.
 	Spares []string `json:"spares,omitempty"`
+	// Warning says what has become of the secret that the forgotten machines have.
+	Warning string `json:"warning,omitempty"`
 }
 
 func (r *Resized) String() string {
@@ -32,9 +34,9 @@ func (r *Resized) String() string {
 		text += fmt.Sprintf("\nSpare now: %s. To take a spare out of the cluster, stop it, and then name it in --remove.", strings.Join(r.Spares, ", "))
 	}
 	if len(r.Forgotten) > 0 {
-		text += fmt.Sprintf("\nNo longer in the cluster: %s. Their disks still have its credentials.", strings.Join(r.Forgotten, ", "))
+		text += fmt.Sprintf("\nNo longer in the cluster: %s. Their disks still have its password and certificates.", strings.Join(r.Forgotten, ", "))
 	}
-	return text
+	return strings.TrimSpace(text + "\n" + r.Warning)
 }
 
 // ResizeOptions says which machines are to get a share of the nodes, and which are to have none.
@@ -53,14 +55,18 @@ type resize struct {
 
 // Resize moves nodes, one of a group at a time, and returns when all have arrived. The plan is in the roster, and the hosts
 // finish a move that has begun. So a run that was interrupted does no harm, and any later one takes up what is left.
-// The nodes of a removed machine that is dead start on empty disks, and the cluster then forgets that machine.
+// The nodes of a removed machine that is dead start on empty disks, and the cluster then forgets that machine and renews its secret.
 func (f *Folder) Resize(ctx context.Context, o ResizeOptions) (*Resized, error) {
 	unlock, err := f.lock()
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	return f.resizeLocked(ctx, o)
+	result, err := f.resizeLocked(ctx, o)
+	if err == nil && len(o.Removed) > 0 && f.AcceptsDeparted() {
+		result.Warning, err = f.endDeparted(ctx, f.HostIDs(), nil)
+	}
+	return result, err
 }
 
 func (f *Folder) resizeLocked(ctx context.Context, o ResizeOptions) (_ *Resized, err error) {
@@ -93,9 +99,7 @@ func (r *resize) plan(ctx context.Context) error {
 	} else if _, err := r.catchUp(ctx, r.HostIDs(), nil); err != nil {
 		return err
 	}
-	r.Removed = slices.DeleteFunc(slices.Clone(r.Removed), func(name string) bool { // an earlier run has forgotten it
-		return len(r.HostsOf(name)) == 0 && slices.ContainsFunc(r.Hosts, func(h deploy.Host) bool { return h.Machine == name })
-	})
+	r.Removed = slices.DeleteFunc(slices.Clone(r.Removed), r.WasRemoved) // an earlier run has forgotten it
 	planned, err := r.Cluster.Resize(r.Added, r.Removed)
 	if err != nil {
 		return err

@@ -101,7 +101,7 @@ func (f *Folder) RotateAuthority(ctx context.Context) error {
 	}, renew)
 }
 
-// FinishRotation ends the old password, the old authority, and the secrets of replaced machines. Hosts could not reach
+// FinishRotation ends the old password, the old authority, and the secrets of machines that have left. Hosts could not reach
 // each other if one showed a certificate that another did not trust, so each step for the authority waits for them all.
 // So does the end of the password, since a machine that is only paused or cut off still takes the old one.
 func (f *Folder) FinishRotation(ctx context.Context) error {
@@ -131,7 +131,7 @@ func (f *Folder) FinishRotation(ctx context.Context) error {
 	}
 	defer unlock()
 	err = f.rotateLocked(ctx, steps)
-	if absent, isAbsence := errors.AsType[*Absent](err); isAbsence && f.Replacements() > 0 {
+	if absent, isAbsence := errors.AsType[*Absent](err); isAbsence && f.Departures() > 0 {
 		return fmt.Errorf("%w: %v, and may still take the old password; a replaced machine's secret also ends only when all answer", ErrUnconfirmed, absent)
 	} else if isAbsence {
 		return fmt.Errorf("%w: %v, and may still take the old password; the other machines have ended it", ErrUnconfirmed, absent)
@@ -148,6 +148,9 @@ func (f *Folder) rotate(ctx context.Context, steps ...func(*deploy.Cluster) erro
 		return err
 	}
 	defer unlock()
+	if err := f.shutOutDeparted(ctx); err != nil {
+		return err
+	}
 	return f.rotateLocked(ctx, steps)
 }
 

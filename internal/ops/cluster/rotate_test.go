@@ -167,8 +167,8 @@ func TestARotationDoesNotCarryOutAnAbandonedReplacement(t *testing.T) {
 		_, err := f.Replace(ctx, map[string]string{"m2": loopback()})
 		return err
 	})
-	if err := f.RotatePassword(t.Context(), "second"); err != nil || f.file(0).Replacements() != 0 {
-		t.Errorf("%v, and %d hosts are replaced", err, f.file(0).Replacements())
+	if err := f.RotatePassword(t.Context(), "second"); err != nil || f.file(0).Departures() != 0 {
+		t.Errorf("%v, and %d hosts are replaced", err, f.file(0).Departures())
 	}
 }
 
@@ -344,8 +344,8 @@ func TestAHostThatCrashesOnARivalFileStartsWithBothChanges(t *testing.T) {
 		report := f.Status(t.Context()).reports[0]
 		return report != nil && report.Pid != pid
 	})
-	if file := f.file(0); file.Password != "second" || file.Replacements() != 1 {
-		t.Errorf("the password is %q, and %d hosts are replaced", file.Password, file.Replacements())
+	if file := f.file(0); file.Password != "second" || file.Departures() != 1 {
+		t.Errorf("the password is %q, and %d hosts are replaced", file.Password, file.Departures())
 	}
 }
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,11 +13,13 @@ import (
 	"instep/internal/engine/process/machine"
 )
 
-// renewSecret ends every secret that a replaced machine has had. It can be interrupted and run again.
+// renewSecret ends every secret that a replaced or removed machine has had. It can be interrupted and run again.
 // The excused machines are yet to be given the cluster file, so they need not answer.
 func (f *Folder) renewSecret(ctx context.Context, hosts []int, excused []string) error {
-	if f.Replacements() == 0 {
+	if f.Departures() == 0 {
 		return nil
+	} else if f.isOfRemovedMachine() {
+		return fmt.Errorf("%w: %s is the folder of a removed machine, which must not get the new secret; use another", ErrUnconfirmed, f.Dir)
 	}
 	// A machine without the new secret could not be told from the replaced one, so nothing begins unless all are there.
 	silent := admin.Each(hosts, func(host int) error {
@@ -46,4 +49,34 @@ func (f *Folder) renewSecret(ctx context.Context, hosts []int, excused []string)
 		}
 	}
 	return nil
+}
+
+// endDeparted is renewSecret at the end of a command by which machines have left. It gives what the operator must know.
+func (f *Folder) endDeparted(ctx context.Context, hosts []int, excused []string) (warning string, _ error) {
+	switch err := f.renewSecret(ctx, hosts, excused); {
+	case errors.Is(err, ErrUnconfirmed):
+		return fmt.Sprintf("The secret on the old machines' disks still works, until \"instep rotate finish\" succeeds: %v\n", err), nil
+	case err != nil:
+		return "", err
+	}
+	return "The cluster has a new secret, so also copy cluster.toml to any other folder from which you run the tools.\n", nil
+}
+
+// shutOutDeparted must come before a new credential is made, since whoever has a secret can fetch those.
+func (f *Folder) shutOutDeparted(ctx context.Context) error {
+	f.passOverHung(ctx)
+	held, silent := f.survey(ctx, f.HostIDs())
+	if err := f.buildOnSurvey(held, silent, nil); err != nil || !f.AcceptsDeparted() {
+		return err
+	}
+	if err := f.renewSecret(ctx, f.HostIDs(), nil); err != nil {
+		return fmt.Errorf("nothing was rotated, since a machine that has left could fetch the new credentials until all others have a new secret: %w", err)
+	}
+	return nil
+}
+
+// isOfRemovedMachine reports whether hosts have run in the folder, and all of those have left with their machines.
+func (f *Folder) isOfRemovedMachine() bool {
+	own := slices.DeleteFunc(slices.Clone(f.Hosts), func(h deploy.Host) bool { return !f.WasStarted(h.ID) })
+	return len(own) > 0 && !slices.ContainsFunc(own, func(h deploy.Host) bool { return !f.WasRemoved(h.Machine) })
 }

@@ -69,6 +69,9 @@ var ErrHung = errors.New("it takes connections, and did not answer in " + AskTim
 // ErrReplaced says that the machine for which a client speaks has been replaced.
 var ErrReplaced = errors.New("this machine was replaced")
 
+// ErrRemoved says that it has been taken out of the cluster.
+var ErrRemoved = errors.New("this machine was removed")
+
 // Report is a host's state.
 type Report struct {
 	Host     int       `json:"host"`
@@ -185,7 +188,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Generation is that of the machine at which the client reaches a host.
 func (c *Client) Generation(host int) int { return c.cluster.Hosts[host].Generation }
 
-// SpeakFor names a host of the caller's machine, so that calls end with ErrReplaced once that has been replaced.
+// SpeakFor names a host of the caller's machine, so that calls end with ErrReplaced or ErrRemoved once that has left.
 func (c *Client) SpeakFor(host, generation int) { c.sender = fmt.Sprint(host, generation) }
 
 // Status asks a host for its state.
@@ -369,11 +372,15 @@ func (c *Client) challenge(ctx context.Context, host int) (string, error) {
 func refusal(host int, response *http.Response) error {
 	if response.StatusCode == http.StatusOK {
 		return nil
-	} else if response.StatusCode == http.StatusGone && response.Request.URL.Path == challengePath {
-		return ErrReplaced
 	}
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-	return &Refusal{host, response.StatusCode, string(bytes.TrimSpace(reason))}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+	switch reason := string(bytes.TrimSpace(body)); {
+	case response.StatusCode != http.StatusGone || response.Request.URL.Path != challengePath:
+		return &Refusal{host, response.StatusCode, reason}
+	case reason == ErrRemoved.Error():
+		return ErrRemoved
+	}
+	return ErrReplaced
 }
 
 // Refusal is the error of a call that was answered, with another HTTP status than OK.

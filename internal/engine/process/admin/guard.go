@@ -54,11 +54,11 @@ func IsSigned(c *deploy.Cluster, r *http.Request) bool {
 func Guard(c *deploy.Cluster, limit int64, mayLook func(*http.Request) bool, next http.Handler) http.Handler {
 	issued := &challenges{prefix: rand.Text() + "-", spent: map[uint64]bool{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch meant := r.Header.Get(ClusterHeader); {
+		switch meant, gone := r.Header.Get(ClusterHeader), departureOf(c, r); {
 		case meant != "" && meant != c.ID:
 			http.Error(w, "the process at this address belongs to another cluster", http.StatusMisdirectedRequest)
-		case isFromReplaced(c, r):
-			http.Error(w, "the caller's machine was replaced", http.StatusGone)
+		case gone != nil:
+			http.Error(w, gone.Error(), http.StatusGone)
 		case r.URL.Path == challengePath:
 			w.Header().Set(challengeHeader, issued.next())
 		case IsSigned(c, r) && issued.spend(r.Header.Get(challengeHeader)):
@@ -92,11 +92,21 @@ func readSigned(w http.ResponseWriter, r *http.Request, limit int64) error {
 	return nil
 }
 
-// isFromReplaced needs no proof, since a replaced machine no longer has the secret, and must still hear that it is to stop.
-func isFromReplaced(c *deploy.Cluster, r *http.Request) bool {
+// departureOf gives ErrReplaced or ErrRemoved if the caller speaks for a machine that has left.
+// It needs no proof, since such a machine no longer has the secret, and must still hear that it is to stop.
+func departureOf(c *deploy.Cluster, r *http.Request) error {
 	var host, generation int
-	_, err := fmt.Sscan(r.Header.Get(senderHeader), &host, &generation)
-	return err == nil && host >= 0 && host < len(c.Hosts) && generation < c.Current().Hosts[host].Generation
+	if count, _ := fmt.Sscan(r.Header.Get(senderHeader), &host, &generation); count < 2 {
+		return nil
+	}
+	switch c = c.Current(); {
+	case host < 0 || host >= len(c.Hosts):
+	case generation < c.Hosts[host].Generation:
+		return ErrReplaced
+	case c.WasRemoved(c.Hosts[host].Machine):
+		return ErrRemoved
+	}
+	return nil
 }
 
 // challenges are a process's own prefix and a serial number. Only signed requests take up memory.

@@ -24,6 +24,7 @@ import (
 type identity struct {
 	uid, gid int
 	groups   []int
+	home     string
 }
 
 // assume keeps root as the saved user, which a program that this process runs does not inherit.
@@ -103,7 +104,7 @@ func (i *identity) lookUpGroups() error {
 		i.groups, err = append(i.groups, group), errors.Join(err, bad)
 	}
 	gid, bad := strconv.Atoi(account.Gid)
-	i.gid = gid
+	i.gid, i.home = gid, account.HomeDir
 	return errors.Join(err, bad)
 }
 
@@ -120,7 +121,7 @@ func ActForUser(dir string) error {
 		return err
 	}
 	groups, err := syscall.Getgroups()
-	root := identity{0, os.Getgid(), groups}
+	root := identity{gid: os.Getgid(), groups: groups}
 	if err = errors.Join(err, owner.lookUpGroups()); err == nil {
 		err = owner.assume()
 	}
@@ -211,10 +212,11 @@ func BecomeUser(dir string) error {
 	if err != nil || !ActsForUser() {
 		return err
 	}
+	err = takeEnvironment()
 	acting.dir = ""
 	// A change of user hides the process's entries in /proc, which the user's tools read.
 	uid := acting.user.uid
-	return errors.Join(linux.Setresuid(uid, uid, uid), linux.Prctl(linux.PR_SET_DUMPABLE, 1, 0, 0, 0))
+	return errors.Join(err, linux.Setresuid(uid, uid, uid), linux.Prctl(linux.PR_SET_DUMPABLE, 1, 0, 0, 0))
 }
 
 // RefuseRoot is for a program that may not change its user. It is an error if that is root, and the folder is another's.

@@ -16,7 +16,7 @@ func TestReplacementsThatMissedEachOtherAreMerged(t *testing.T) {
 	}
 	one, _ := c.Replace("m1", "127.0.0.21")
 	other, _ := c.Replace("m4", "127.0.0.24")
-	if err := c.Reconcile([]Roster{one.Roster(), other.Roster()}, nil); err != nil || c.Replacements() != 2 {
+	if err := c.Reconcile([]Roster{one.Roster(), other.Roster()}, nil); err != nil || c.Departures() != 2 {
 		t.Fatal(err, c.Hosts)
 	}
 	for _, side := range []*Cluster{one, other} {

@@ -12,8 +12,8 @@ import (
 	"strings"
 )
 
-// A machine that has been replaced still has the cluster's secret on its disk, so a replacement calls for a new one.
-// That begins with the number of hosts that had been replaced when it was made, and a dot.
+// A machine that has been replaced or removed still has the cluster's secret on its disk, so that calls for a new one.
+// It begins with the number of Departures when it was made, and a dot.
 
 // SecretStage is a step in the change of the secret. Each begins only when all machines have taken the one before.
 type SecretStage int
@@ -45,13 +45,23 @@ func mac(secret string, message []byte) []byte {
 	return h.Sum(nil)
 }
 
-// Replacements is how often a host has been replaced.
-func (c *Cluster) Replacements() (count int) {
+// Departures is how often a host has been replaced, or has left the cluster with its machine. It never falls.
+func (c *Cluster) Departures() (count int) {
 	for _, h := range c.Hosts {
-		count += max(h.Generation-1, 0)
+		if count += max(h.Generation-1, 0); c.WasRemoved(h.Machine) {
+			count++
+		}
 	}
 	return count
 }
+
+// WasRemoved reports whether a machine was in the cluster, and is no longer.
+func (c *Cluster) WasRemoved(machine string) bool {
+	return len(c.HostsOf(machine)) == 0 && slices.ContainsFunc(c.Hosts, func(h Host) bool { return h.Machine == machine })
+}
+
+// AcceptsDeparted reports whether a secret still works that is on the disk of a machine which has left.
+func (c *Cluster) AcceptsDeparted() bool { return c.oldestSecret() < c.Departures() }
 
 func ageOf(secret string) int {
 	prefix, _, _ := strings.Cut(secret, ".")
@@ -72,12 +82,12 @@ func compareSecrets(a, b string) int {
 	return cmp.Or(cmp.Compare(ageOf(a), ageOf(b)), cmp.Compare(a, b))
 }
 
-// SoundSecret gives a secret that no replaced machine has had: the highest that the cluster accepts, or else a new one.
+// SoundSecret gives a secret that no machine has had which has left: the highest that the cluster accepts, or else a new one.
 func (c *Cluster) SoundSecret() string {
-	if highest := slices.MaxFunc(append([]string{c.Secret}, c.OtherSecrets...), compareSecrets); ageOf(highest) >= c.Replacements() {
+	if highest := slices.MaxFunc(append([]string{c.Secret}, c.OtherSecrets...), compareSecrets); ageOf(highest) >= c.Departures() {
 		return highest
 	}
-	return fmt.Sprint(c.Replacements(), ".", rand.Text())
+	return fmt.Sprint(c.Departures(), ".", rand.Text())
 }
 
 // TakeSecret takes one stage of the change to a secret. A stage may be repeated.

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Token lets machines join until it expires, or the cluster's secret changes. No machine stores it.
+// Token lets machines join until it expires, the cluster's secret changes, or a machine leaves. No machine stores it.
 type Token struct {
 	Expires int64 // in seconds since 1970
 	// IsSecure says that admin endpoints have TLS.
@@ -20,7 +20,11 @@ const tokenFormat = "%d-%t-%x"
 
 // NewToken makes a Token.
 func (c *Cluster) NewToken(expires time.Time) Token {
-	return Token{expires.Unix(), c.TLS.Peers, c.Prove(fmt.Append(nil, "token ", expires.Unix()))}
+	proven := fmt.Append(nil, "token ", expires.Unix())
+	if count := c.Departures(); count > 0 { // until then, hosts of 0.5.0 take the same tokens
+		proven = fmt.Append(proven, " after ", count)
+	}
+	return Token{expires.Unix(), c.TLS.Peers, c.Prove(proven)}
 }
 
 func (t Token) String() string { return fmt.Sprintf(tokenFormat, t.Expires, t.IsSecure, t.key) }
@@ -46,7 +50,7 @@ func (t Token) Knock() Knock { return Knock{t.Expires, mac(string(t.key), []byte
 func (c *Cluster) Admit(k Knock, now time.Time) (Token, error) {
 	t := c.NewToken(time.Unix(k.Expires, 0))
 	if !hmac.Equal(k.Proof, t.Knock().Proof) {
-		return Token{}, errors.New("the token is of another cluster, or from before a machine was replaced")
+		return Token{}, errors.New("the token is of another cluster, or from before a machine was replaced or removed")
 	} else if now.Unix() >= k.Expires {
 		return Token{}, errors.New("the token has expired")
 	}

@@ -147,6 +147,7 @@ func (m Machine) spawn(title, lock, program string, args ...string) (*Process, e
 	defer func() { _ = log.Close() }()
 	cmd := exec.Command(program, args...)
 	cmd.Dir = m.Dir
+	cmd.Env = deploy.Environment()
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -29,7 +29,7 @@ const (
 func SupervisorLock(machine string) string { return "machine-" + machine }
 
 // Supervise keeps a machine's hosts and its checker running until ctx ends, or until it learns
-// that the machine was replaced. Then it drains and stops them. Each host is given the extra arguments.
+// that the machine was replaced or removed. Then it drains and stops them. Each host is given the extra arguments.
 func (m Machine) Supervise(ctx context.Context, name string, found bool, log *slog.Logger, args ...string) error {
 	hosts := m.HostsOf(name)
 	if len(hosts) == 0 && name == "" {
@@ -209,7 +209,7 @@ func (m Machine) followRoster(ctx context.Context, own int, behind chan<- struct
 		now := m.Hosts[own]
 		if now.Generation != generation {
 			return fmt.Errorf("machine %s was replaced by the one at %s", now.Machine, now.Peer)
-		} else if len(m.HostsOf(now.Machine)) == 0 {
+		} else if errors.Is(err, admin.ErrRemoved) || m.WasRemoved(now.Machine) {
 			return fmt.Errorf("machine %s was removed from the cluster", now.Machine)
 		}
 		if told < m.Revision && len(admin.Each(m.HostsOf(now.Machine), func(host int) error {
