@@ -81,6 +81,9 @@ func TestLibrariesFindTheNewLeader(t *testing.T) {
 			}
 			r := newTrial(newCluster(t, "node", 1))
 			r.atHome = true
+			if out, err := r.instep("set", "strict_writes=false"); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
 			awaitWrite := r.startWriter(l)
 			try := func(name string, fail func(...int)) error {
 				if took := r.slowestFind(name, fail, awaitWrite); took > aboutASecond {

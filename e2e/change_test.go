@@ -108,6 +108,9 @@ func planFleet(t *testing.T, design, settings string, addresses ...string) *flee
 func planMachines(t *testing.T, design, settings string, machines []string) *fleet {
 	f := &fleet{file: filepath.Join(t.TempDir(), "machines.toml")}
 	port := porttest.Reserve(t)
+	if !strings.Contains(settings, "strict_writes") {
+		settings = "strict_writes = false\n" + settings
+	}
 	for m, own := range machines {
 		settings += fmt.Sprintf("\n[[machine]]\nname = 'm%d'\n%s\nport = %d", m, own, port+10*m)
 	}

@@ -72,7 +72,7 @@ func (p plantedTool) up(t *testing.T, source string, flags ...string) *cluster {
 	dir := filepath.Join(t.TempDir(), "cluster")
 	port := freePorts(t)
 	t.Cleanup(func() { remove(t, dir) })
-	p.expect(t, 0, "", append([]string{"up", design(t, source), "--dir", dir, "--port", port, "--unchecked"}, flags...)...)
+	p.expect(t, 0, "", append([]string{"up", design(t, source), "--dir", dir, "--port", port, "--unchecked", "--no-strict-writes"}, flags...)...)
 	file, err := deploy.Load(dir)
 	must(t, err)
 	return &cluster{file, t}

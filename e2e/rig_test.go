@@ -110,7 +110,7 @@ func up(t testing.TB, design string, flags ...string) *cluster {
 	dir := filepath.Join(t.TempDir(), "cluster")
 	port := freePorts(t)
 	t.Cleanup(func() { remove(t, dir) })
-	instep(t, 0, append([]string{"up", design, "--dir", dir, "--port", port}, flags...)...)
+	instep(t, 0, append([]string{"up", design, "--dir", dir, "--port", port, "--no-strict-writes"}, flags...)...)
 	file, err := deploy.Load(dir)
 	must(t, err)
 	return &cluster{file, t}

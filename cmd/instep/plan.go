@@ -37,7 +37,9 @@ func (c *planCmd) Run(ctx context.Context, out *Output) error {
 	}
 	o.Check = new(!plan.NoCheck)
 	o.Copy = new(!plan.NoCopy)
-	o.StrictWrites = &plan.StrictWrites
+	if !plan.StrictLibraries { // which is only for a new cluster
+		o.StrictWrites = &plan.StrictWrites
+	}
 	f, err := cluster.Prepare(ctx, o)
 	if err != nil {
 		return out.clusterError(err)

@@ -54,7 +54,7 @@ type upCmd struct {
 	Disk     int64         `placeholder:"MIB" help:"Each process's disk budget (default: its share of the free space)."`
 	Check    *bool         `negatable:"" help:"Check the recording while the cluster runs (default: yes, or as the cluster has it)."`
 	Copy     *bool         `negatable:"" help:"Copy each process's log to another (default: yes, or as the cluster has it)."`
-	Strict   *bool         `name:"strict-writes" negatable:"" help:"Refuse writes that a client could resend blindly (default: no, or as the cluster has it)."`
+	Strict   *bool         `name:"strict-writes" negatable:"" help:"Refuse writes without ids from all clients, or from none (default: from libraries that resend, or as the cluster has it)."`
 	Revive   bool          `help:"Also restart failed nodes that keep nothing on disk, or have lost it."`
 	Timeout  time.Duration `default:"1m" help:"How long to wait for the groups to serve."`
 }
@@ -101,6 +101,7 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 	if plan.Layout != "" && plan.Layout != deploy.HostLayout && (plan.Layout != deploy.NodeLayout || plan.Hosts > 0) {
 		return errors.New("--layout is node or host, and --hosts goes with host")
 	}
+	plan.StrictLibraries = true // unless the cluster exists, or the flag is given
 	o, err := c.options(c.Design, plan, out)
 	if err != nil {
 		return err

@@ -82,7 +82,7 @@ func up(t *testing.T, flags ...string) cluster {
 		}
 	})
 	flags = append(flags, "--layout", "host", "--replicas", strconv.Itoa(*replicas), "--hosts", strconv.Itoa(*hosts))
-	if _, ok := instep(t, nil, append([]string{"up", design, "--dir", dir, "--port", port, "--unchecked"}, flags...)...); !ok {
+	if _, ok := instep(t, nil, append([]string{"up", design, "--dir", dir, "--port", port, "--unchecked", "--no-strict-writes"}, flags...)...); !ok {
 		t.FailNow()
 	}
 	file, err := deploy.Load(dir)

@@ -112,14 +112,25 @@ func TestEachLibraryFollowsThePage(t *testing.T) {
 	if len(examples) == 0 {
 		t.Fatal("the page has no commands")
 	}
-	s := up(t, 3)
-	for name, call := range s.callers() {
+	s := upWith(t, 3)
+	callers := s.callers()
+	for name, call := range callers {
+		mayResend := !strings.HasSuffix(name, "-proxy") && name != "node-redis"
+		if got := call.insist("INCR " + name); strings.Contains(got, "strict_writes=false") != mayResend {
+			t.Errorf("%s: a write without an id gives %q", name, got)
+		}
 		own := strings.NewReplacer("alice", "alice-"+name, "shop", "shop-"+name, "$T", fmt.Sprint(time.Now().Unix()+86400), "'", "")
 		for _, example := range examples {
 			lines := strings.Split(example, "\n")
 			if got := call.insist(own.Replace(lines[0])); got != lines[1] {
 				t.Errorf("%s: %s gives %q", name, lines[0], got)
 			}
+		}
+	}
+	s.instep("set", "strict_writes=false")
+	for name, call := range callers {
+		if got := call.insist("SET " + name + " 1"); got != "OK" && got != "True" {
+			t.Errorf("%s: with strict_writes=false, a write without an id gives %q", name, got)
 		}
 	}
 	s.verify()

@@ -71,7 +71,12 @@ type store struct {
 	do func(command string) string
 }
 
+// up starts one that takes writes without ids from any client.
 func up(t *testing.T, groups int, flags ...string) *store {
+	return upWith(t, groups, append([]string{"--no-strict-writes"}, flags...)...)
+}
+
+func upWith(t *testing.T, groups int, flags ...string) *store {
 	s := &store{Cluster: &deploy.Cluster{Dir: filepath.Join(t.TempDir(), "run")}, t: t}
 	port := strconv.Itoa(porttest.Reserve(t))
 	s.instep(append([]string{"up", "../../designs/kv", "--unchecked", "--replicas", "3", "--groups", strconv.Itoa(groups), "--port", port}, flags...)...)

@@ -141,7 +141,7 @@ const loneGroup = "groups = 1\nreplicas = 3\nno_check = true\nno_copy = true\nre
 // found starts a bundled design on so many machines. plan has the first lines of their file.
 func found(t *testing.T, design string, machines int, plan string) *fleet {
 	f := &fleet{t, t.TempDir()}
-	plan += fmt.Sprintf("\nport = %d\n", porttest.Reserve(t))
+	plan += fmt.Sprintf("\nstrict_writes = false\nport = %d\n", porttest.Reserve(t))
 	for m := 1; m <= machines; m++ {
 		plan += fmt.Sprintf("[[machine]]\nname = 'm%d'\naddress = '127.0.0.%[1]d'\n", m)
 	}

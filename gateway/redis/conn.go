@@ -203,7 +203,7 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		case refusal != "":
 			c.refuse(refusal)
 		case c.isShutOut(r.request.form) && !r.request.hasID():
-			c.refuse(errStrict)
+			c.refuse(c.whyShutOut())
 		case r.request.form.groups != "":
 			return c.routeByAddress(&r.request, args, size)
 		case !c.route(&r.request, size, asking):

@@ -23,6 +23,7 @@ const (
 // library is what is known of a connection's client.
 type library struct {
 	isLibrary           bool // it has said which
+	mayResend           bool // and is not known to hand each write of unknown outcome to its caller
 	libName, libVersion string
 	// isAsyncPy says that it is the asyncio client of a current redis-py. At CLUSTERDOWN, and at every fifth MOVED, that closes all
 	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
@@ -48,6 +49,7 @@ func (c *conn) setInfo(attribute []byte, value string) {
 			c.release()
 		}
 	}
+	c.mayResend = !c.isOneOf("rueidis") && !c.isNodeRedis()
 	c.byHost = !c.needsNodes()
 	if c.asksApart() && c.own.first == 1 && c.own.owed == 0 {
 		c.hasLanes = true // once it has asked a node for a map, it never connects to that address again

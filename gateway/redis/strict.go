@@ -4,6 +4,10 @@ import "instep/gateway/respio"
 
 // A server cannot tell a resent write from a new one, unless it has an id. So a cluster with strict_writes
 // takes one without an id only from a client that has promised never to resend a write that may have run.
+// With strict_writes=libraries, that holds only for the clients that name a library.
+
+const errResends = "ERR this client's library may resend a write in a failover, and so apply it twice: " +
+	"connect through instep proxy, give the write an id with FCALL once, or accept that with instep set strict_writes=false"
 
 const errStrict = "ERR this cluster has strict_writes: give the write an id, send it through instep proxy, " +
 	"or say CLIENT NO-RESEND ON if this client never resends a write"
@@ -20,5 +24,14 @@ func (c *conn) promise(e *respio.Encoder, word []byte) {
 
 // isShutOut reports whether strict_writes forbids the connection a command.
 func (c *conn) isShutOut(f *form) bool {
-	return f.needsID && c.router.cluster.StrictWrites && !c.neverResends
+	cluster := c.router.cluster
+	return f.needsID && !c.neverResends && (cluster.StrictWrites || cluster.StrictLibraries && c.mayResend)
+}
+
+// whyShutOut is the error for such a command.
+func (c *conn) whyShutOut() string {
+	if c.router.cluster.StrictWrites {
+		return errStrict
+	}
+	return errResends
 }

@@ -28,3 +28,27 @@ func TestAStrictClusterTakesOnlyWritesThatCannotBeDoubled(t *testing.T) {
 		}
 	}
 }
+
+func TestALibraryThatMayResendGetsNoWriteWithoutAnID(t *testing.T) {
+	const named = "client setinfo lib-name "
+	for greeting, isRefused := range map[string]bool{
+		"":                                       false,
+		named + "rueidis\n":                      false,
+		named + "node-redis\n":                   false,
+		named + "go-redis(,)\n":                  true,
+		named + "ioredis\n":                      true,
+		named + "billing\n":                      true,
+		"client setinfo lib-ver 7.4.0\n":         true,
+		named + "ioredis\nclient no-resend on\n": false,
+	} {
+		for command, needsID := range map[string]bool{resp("incrby", "b", "1000000"): true, "fcall once 1 b id 0 incr b\n": true,
+			"get b\n": false, "fcall once 1 b id 60 incr b\n": false} {
+			r := newRig("")
+			r.router.cluster.StrictLibraries = true
+			r.send(greeting + command)
+			if taken, want := r.take(), isRefused && needsID; strings.Contains(string(r.out), errResends) != want || (len(taken) == 0) != want {
+				t.Errorf("after %q, the node got %q and the client %q", greeting+command, taken, r.out)
+			}
+		}
+	}
+}

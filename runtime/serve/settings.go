@@ -39,7 +39,8 @@ func (s *server) changeSettings(ctx context.Context, change admin.SettingsChange
 	if !change.IsTrial {
 		err = s.doEvenIfWaiting(ctx, func() {
 			next := *s.config.Cluster
-			next.StrictWrites = s.machine.Current().StrictWrites
+			current := s.machine.Current()
+			next.StrictWrites, next.StrictLibraries = current.StrictWrites, current.StrictLibraries
 			s.config.Cluster = &next
 			for _, r := range s.routers {
 				r.Reconfigure(&next)

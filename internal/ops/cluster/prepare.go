@@ -93,7 +93,9 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 func (f *Folder) setOptions(o Options) error {
 	p := o.Plan
 	return f.edit(func(c *deploy.Cluster) error {
-		c.StrictWrites = *cmp.Or(o.StrictWrites, &c.StrictWrites)
+		if o.StrictWrites != nil {
+			c.StrictWrites, c.StrictLibraries = *o.StrictWrites, false
+		}
 		c.RetainMiB = cmp.Or(max(p.RetainMiB, 0), c.RetainMiB)
 		c.DiskMiB = cmp.Or(max(p.DiskMiB, 0), c.DiskMiB)
 		c.MemoryMiB = cmp.Or(max(p.MemoryMiB, 0), c.MemoryMiB)

@@ -74,11 +74,12 @@ func LoadPlan(name string) (Plan, error) {
 	if err != nil {
 		return p, err
 	}
-	// The counts that have defaults are read again over others, so that a zero shows that it was written.
-	written := Plan{Replicas: 1, Hosts: 1}
+	// The keys that have defaults are read again over others, so that a zero shows that it was written.
+	written := Plan{Replicas: 1, Hosts: 1, Settings: Settings{StrictWrites: true, StrictLibraries: true}}
 	if err := tomlfile.Decode(name, text, &written); err != nil {
 		return p, err
 	}
+	p.StrictLibraries = written.StrictLibraries && p.StrictWrites != written.StrictWrites
 	whole := p
 	whole.Replicas = written.Replicas // without replicas, the design says later
 	switch {

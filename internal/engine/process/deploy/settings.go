@@ -23,6 +23,8 @@ type Settings struct {
 	DiskMiB int64 `toml:"disk_mib,omitempty"`
 	// StrictWrites refuses a write that has no id, unless its connection has said that it never resends.
 	StrictWrites bool `toml:"strict_writes,omitempty"`
+	// StrictLibraries does so only for a connection that names a library which may resend. It has no key of its own: see Strictness.
+	StrictLibraries bool `toml:"strict_libraries,omitempty" json:",omitempty"`
 	// OldDisks is how many of a group's disks may have gone back unnoticed at once, if not a minority.
 	OldDisks Count `toml:"old_disks,omitempty"`
 	// PreferZone is the zone in which leaders should be.
@@ -66,14 +68,33 @@ func (s Settings) RepairDelay() time.Duration {
 
 // NeedRestart reports whether a process that started with other settings must start again to follow these.
 func (s Settings) NeedRestart(started Settings) bool {
-	s.StrictWrites, s.RepairAfter = started.StrictWrites, started.RepairAfter
+	s.StrictWrites, s.StrictLibraries, s.RepairAfter = started.StrictWrites, started.StrictLibraries, started.RepairAfter
 	return s != started
+}
+
+// strictKey has three values. The file keeps them in two fields, since release 0.5.0 reads a boolean under this name.
+const strictKey = "strict_writes"
+
+// Strictness is the value of strict_writes: true, libraries or false.
+func (s Settings) Strictness() string {
+	if s.StrictLibraries && !s.StrictWrites {
+		return "libraries"
+	}
+	return strconv.FormatBool(s.StrictWrites)
+}
+
+// SetStrictness takes such a value.
+func (s *Settings) SetStrictness(value string) error {
+	if s.StrictWrites, s.StrictLibraries = value == "true", value == "libraries"; s.Strictness() != value {
+		return fmt.Errorf("%s is true, libraries or false, not %q", strictKey, value)
+	}
+	return nil
 }
 
 // fields yields each setting with its key.
 func (s *Settings) fields(yield func(string, reflect.Value) bool) {
 	for field, value := range reflect.ValueOf(s).Elem().Fields() {
-		if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); !yield(key, value) {
+		if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); field.Name != "StrictLibraries" && !yield(key, value) {
 			return
 		}
 	}
@@ -98,6 +119,8 @@ func (s *Settings) assign(assignment string) error {
 			continue
 		}
 		switch number, err := strconv.ParseInt(text, 10, 64); {
+		case key == strictKey:
+			return s.SetStrictness(text)
 		case value.Kind() == reflect.String:
 			value.SetString(text)
 		case value.CanInt() && err == nil:
@@ -118,7 +141,9 @@ func (s *Settings) assign(assignment string) error {
 func (s Settings) Since(other Settings) (assignments []string) {
 	theirs := maps.Collect(other.fields)
 	for key, value := range s.fields {
-		if !value.Equal(theirs[key]) {
+		if key == strictKey && s.Strictness() != other.Strictness() {
+			assignments = append(assignments, key+"="+s.Strictness())
+		} else if !value.Equal(theirs[key]) {
 			assignments = append(assignments, fmt.Sprintf("%s=%v", key, value))
 		}
 	}
