@@ -65,7 +65,7 @@ func TestRefusals(t *testing.T) {
 	} {
 		converse(name, dialLive, exchange{command, "-"}, unchanged)
 	}
-	converse("a transaction", dialLive, exchange{cmd("MULTI"), "+OK"}, exchange{cmd("SET {k}b 1"), "-"}, exchange{cmd("EXEC"), "-EXECABORT"}, unchanged)
+	converse("a transaction", dialLive, exchange{cmd("MULTI"), "+OK"}, exchange{cmd("SET {k}b 1"), "+QUEUED"}, exchange{cmd("EXEC"), "-EXECABORT"}, unchanged)
 	converse("at the limits", dialLive,
 		exchange{[]string{"SET", "{k}" + long(16<<10-3), long(1 << 20)}, "+OK"},
 		exchange{[]string{"GET", "{k}" + long(16<<10-3)}, "$" + brief(long(1<<20))},
@@ -97,6 +97,6 @@ type exchange struct {
 
 // interrupted says whether the reply is one that a change of leader causes.
 func (o op) interrupted() bool {
-	return slices.ContainsFunc([]string{"-MOVED", "-ASK", "-ERR outcome unknown", "-ERR read interrupted", "-ERR the group did not answer"},
+	return slices.ContainsFunc([]string{"-MOVED", "-ASK", "-ERR outcome unknown", "-ERR read interrupted", "-ERR the group did not answer", "-UNAVAILABLE"},
 		func(prefix string) bool { return strings.HasPrefix(o.reply, prefix) })
 }

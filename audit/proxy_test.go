@@ -19,7 +19,7 @@ type proxy struct {
 // startProxy starts one that knows the first group's nodes, and waits until it answers.
 func (c *cluster) startProxy() proxy {
 	addr := "127.0.0.1:" + strconv.Itoa(freePorts(c.t, 1))
-	cmd := exec.CommandContext(c.t.Context(), c.tool, "proxy", "--listen", addr)
+	cmd := exec.CommandContext(c.t.Context(), c.tool, "proxy", "--listen", addr, "--timeout", "1.5s")
 	for _, n := range c.members(0) {
 		cmd.Args = append(cmd.Args, n.Addr)
 	}

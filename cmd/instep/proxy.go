@@ -29,7 +29,7 @@ type proxyCmd struct {
 	TLS        bool          `name:"tls" help:"Reach the cluster by TLS, and trust this system's authorities."`
 	Cacert     string        `path:"" placeholder:"FILE" help:"Reach it by TLS, and trust the authorities in this file, such as its ca.pem."`
 	ServerName string        `placeholder:"NAME" help:"Reach it by TLS, and expect this name in its certificate, in place of each address."`
-	Timeout    time.Duration `default:"1.5s" help:"The longest wait for a reply. Keep it well below the client library's own timeout."`
+	Timeout    time.Duration `default:"800ms" help:"The longest wait for a reply. Keep it well below the client library's own timeout."`
 }
 
 func (c *proxyCmd) Run(ctx context.Context, out *Output) error {

@@ -89,7 +89,7 @@ func upWith(t *testing.T, groups int, flags ...string) *store {
 	})
 
 	s.proxy = "127.0.0.1:" + strconv.Itoa(porttest.Reserve(t))
-	proxy := exec.CommandContext(t.Context(), tool, "proxy", s.Nodes[0].Client, "--listen", s.proxy)
+	proxy := exec.CommandContext(t.Context(), tool, "proxy", s.Nodes[0].Client, "--listen", s.proxy, "--timeout", "1.5s")
 	must(t, proxy.Start())
 	t.Cleanup(func() { _ = proxy.Wait() }) // it is killed
 	s.do = goRedis(t, s.proxy, false).insist

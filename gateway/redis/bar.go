@@ -212,7 +212,7 @@ func (l *lane) sendBack(e *entry) (to way, isDue bool) {
 // returnToNode gives the way of a request at a node's address whose client should come back to that node.
 func (c *conn) returnToNode(e *entry) way {
 	via := c.g.detour()
-	if via == c.g.node.ID || c.isLibrary && e.form.groups == "" || c.reloadsOnClose() {
+	if via == c.g.node.ID || c.isLibrary && !c.diesAtAskAndClose() && e.form.groups == "" || c.reloadsOnClose() {
 		return c.wayBack()
 	}
 	return way{"MOVED", c.router.front(via, false).addr}

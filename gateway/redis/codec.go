@@ -52,8 +52,9 @@ type form struct {
 	answers []answer
 	usual   []usual
 	// wrapped has, for a form that takes a command, what each form of that becomes in it.
-	wrapped   map[*form]*form
-	isWrapped bool
+	wrapped map[*form]*form
+	// setsID says that an argument goes in its request's idField, and hasID that this is never empty.
+	setsID, hasID bool
 	// needsID says that it would take effect twice if it were resent. The steps of a backup or a restore would not.
 	needsID bool
 	// lifetime is the place of the argument that says how long the design keeps its id, or -1.
@@ -87,9 +88,10 @@ func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*C
 	if err != nil {
 		return nil, err
 	}
+	hasIDs := slices.ContainsFunc(declared.Commands, givesID)
 	var forms []*form
 	for i, d := range slices.Concat(declared.Commands, forBackups) {
-		f, err := c.compile(port, d, shared)
+		f, err := c.compile(port, d, shared, hasIDs)
 		if err == nil && declared.RoutedBy != "" && i < len(declared.Commands) && f.term != nil &&
 			(f.writes || f.groups == "") {
 			err = f.term.CheckRoutedBy(declared.RoutedBy, f.writes)
@@ -97,7 +99,7 @@ func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*C
 		if err != nil {
 			return nil, err
 		}
-		f.needsID = f.writes && (!f.syntax.Wraps || f.lifetime >= 0) && i < len(declared.Commands)
+		f.needsID = f.writes && (!f.hasID || f.lifetime >= 0) && i < len(declared.Commands)
 		forms = append(forms, f)
 		c.add(f)
 	}
@@ -113,7 +115,7 @@ func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*C
 	return c, nil
 }
 
-func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer) (*form, error) {
+func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer, hasIDs bool) (*form, error) {
 	syntax, err := declare.ParseSyntax(d.Syntax)
 	if err != nil {
 		return nil, err
@@ -139,8 +141,13 @@ func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer
 		return f, err
 	}
 	f.term, err = declare.ParseTerm(d.Request, syntax)
-	if err != nil || syntax.Wraps {
-		return f, err
+	if err != nil {
+		return nil, err
+	} else if id, isGiven := f.term.Argument(idField); isGiven && f.writes && (syntax.Wraps || hasIDs) {
+		f.setsID, f.hasID = true, id.Kind != declare.Bytes || id.Min > 0
+	}
+	if syntax.Wraps {
+		return f, nil
 	}
 	if f.request, err = declare.NewTemplate(c.schema, port.Read, f.term); err != nil {
 		return nil, err
@@ -161,7 +168,7 @@ func (c *Codec) compileWrapped(port schema.Resource, outer *form, all []*form) e
 	}
 	outer.wrapped = map[*form]*form{}
 	for _, inner := range all {
-		if inner.isBare {
+		if inner.isBare || inner.setsID && outer.setsID {
 			continue
 		}
 		term, err := outer.term.Wrap(inner.term)
@@ -169,8 +176,8 @@ func (c *Codec) compileWrapped(port schema.Resource, outer *form, all []*form) e
 			return err
 		}
 		both := *inner
-		both.isWrapped = true
-		both.needsID = outer.needsID
+		both.setsID = outer.setsID || inner.setsID
+		both.needsID = outer.needsID && inner.needsID
 		both.lifetime = outer.lifetime
 		if both.request, err = declare.NewTemplate(c.schema, port.Read, term); err != nil {
 			return err

@@ -3,6 +3,7 @@ package redis
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"instep/gateway/respio"
@@ -36,7 +37,9 @@ type request struct {
 	slot   int // 0 for a command without a key
 	keys   int
 	// noteKey, if not nil, is given each key.
-	noteKey func(key []byte)
+	noteKey     func(key []byte)
+	counted     []byte // the key of an FCALL that counts only its first
+	hasNoPrefix bool   // the client's library cannot add one to keys
 
 	matcher declare.Matcher
 	wrapped declare.Values // space for the values of two commands
@@ -44,34 +47,53 @@ type request struct {
 
 // fill checks a declared command, whose args include its name, and turns it into r.
 func (r *request) fill(codec *Codec, cmd *command, args [][]byte) (refusal string) {
-	r.slot = 0
-	r.keys = 0
-	if cmd, args, refusal = codec.resolve(cmd, args); refusal != "" {
+	r.counted = nil
+	if cmd, args, refusal = r.resolve(codec, cmd, args); refusal != "" {
 		return refusal
 	}
+	return r.fillWith(codec, cmd, args)
+}
+
+// resolve is that of the codec, and notes the key of a call that counts only one.
+func (r *request) resolve(codec *Codec, cmd *command, args [][]byte) (*command, [][]byte, string) {
+	if cmd == codec.call && len(CountedKeys(args)) == 1 && r.counted == nil {
+		r.counted = args[CallKey]
+	}
+	return codec.resolve(cmd, args)
+}
+
+// fillWith is fill for a command that has been resolved.
+func (r *request) fillWith(codec *Codec, cmd *command, args [][]byte) (refusal string) {
+	r.slot = 0
+	r.keys = 0
 	refusal, _ = r.match(cmd, args)
 	if refusal != "" || !r.form.syntax.Wraps {
 		return refusal
 	}
 	outer := r.form
-	inner := args[1+len(r.values):]
+	own, given := args[:1+len(r.values)], args[1+len(r.values):]
 	r.wrapped = append(r.wrapped[:0], r.values...)
-	name := inner[0]
+	mayHaveRun := outer.setsID || r.hasID()
 	var wrong *declare.Param
-	if cmd = codec.find(name); cmd == nil {
-		refusal = respio.ErrUnknown(name)
-	} else if cmd, inner, refusal = codec.resolve(cmd, inner); refusal == "" && cmd.local == nil {
-		refusal, wrong = r.match(cmd, inner)
+	write, inner, refusal := r.resolve(codec, codec.find(given[0]), given)
+	switch {
+	case refusal != "":
+	case write == nil:
+		refusal = respio.ErrUnknown(given[0])
+	case respio.Is(given[0], Call) && !write.forms[0].syntax.IsFunction():
+		return r.fillWith(codec, cmd, slices.Concat(own, given[1:2], inner[1:])) // that spelling may have a form of its own
+	case write.local == nil:
+		refusal, wrong = r.match(write, inner)
 	}
 	r.form = outer.wrapped[r.form]
 	switch {
-	case refusal != "" && (outer.lifetime >= 0 || isFinal(refusal, wrong)):
-		return refusal
-	case refusal != "":
+	case refusal != "" && mayHaveRun && !isFinal(refusal, wrong) && (outer.lifetime < 0 || write == nil):
 		return respio.LeftOpen(refusal)
+	case refusal != "":
+		return refusal
 	case r.form == nil:
 		return fmt.Sprintf("ERR %s takes a write, and %s is not one",
-			strings.ToUpper(strings.TrimPrefix(outer.syntax.Name, declare.FunctionPrefix)), respio.Quote(name))
+			strings.ToUpper(strings.TrimPrefix(outer.syntax.Name, declare.FunctionPrefix)), respio.Quote(given[0]))
 	}
 	r.wrapped = append(r.wrapped, r.values...)
 	r.values = r.wrapped
@@ -112,6 +134,9 @@ func (r *request) take(f *form) (refusal string) {
 		for i := f.syntax.Fixed + offset; i < len(r.values); i += f.syntax.Group() {
 			refusal = r.addKey(r.values[i], refusal)
 		}
+	}
+	if refusal == "" && r.mixesPrefixes() {
+		return errPrefix
 	}
 	return refusal
 }

@@ -186,7 +186,7 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		c.refuse(respio.ErrNoAuth)
 	case c.known && !c.seat.Admit():
 	case c.InMulti && !cmd.endsMulti:
-		c.refuse(cmd.denial(respio.ErrTransaction))
+		c.say([]byte(respio.Queued))
 	case cmd.local != nil && c.waitsForMap(cmd, args):
 		return false
 	case cmd.local != nil:
@@ -198,6 +198,7 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		}
 		c.holdFor = 0
 	default:
+		r.request.hasNoPrefix = c.hasNoPrefix
 		refusal := r.request.fill(r.codec, cmd, args)
 		switch {
 		case refusal != "":

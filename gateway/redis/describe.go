@@ -43,9 +43,9 @@ func (c *Codec) listKeys(e *respio.Encoder, args [][]byte) {
 	switch cmd := c.find(args[0]); {
 	case cmd == nil:
 		e.Error("ERR Invalid command specified")
-	case cmd == c.call && len(args) > CallKey && view(args[2]) == "1":
-		e.Array(1)
-		e.Bulk(view(args[CallKey]))
+	case cmd == c.call && CountedKeys(args) != nil:
+		e.Array(len(CountedKeys(args)))
+		e.Words(CountedKeys(args))
 	case cmd != c.call && !slices.ContainsFunc(cmd.forms, (*form).hasKeys):
 		e.Error("ERR The command has no key arguments")
 	case r.fill(c, cmd, args) == respio.ErrArity(cmd.name):
@@ -95,8 +95,12 @@ func (cmd *command) describe(e *respio.Encoder) {
 
 // Flags in the reply to COMMAND that Redis does not have. They tell a proxy how to send a command.
 const (
-	// WrapsFlag says that it gives an id to another command.
+	// WrapsFlag says that it has an id, or gives one to another command.
 	WrapsFlag = "wraps"
+	// BareFlag says that no other command can give it an id.
+	BareFlag = "bare"
+	// UncountedFlag is followed by the place of its `lifetime` among those arguments that are no keys.
+	UncountedFlag = "uncounted_"
 	// LifetimeFlag is followed by the place of its `lifetime` among the arguments, where that of the first is 0.
 	LifetimeFlag = "lifetime_"
 	// WaitsFlag says that it has an id and names a key of any slot, so its reply may wait for another group.
@@ -124,10 +128,14 @@ func (cmd *command) flags() []string {
 		if slices.ContainsFunc(cmd.forms[0].syntax.Params, func(p declare.Param) bool { return p.AnyKey }) {
 			flags = append(flags, WaitsFlag)
 		}
-		return append(flags, LifetimeFlag+strconv.Itoa(at))
-	} else if !some(func(f *form) bool { return !f.syntax.Wraps || f.needsID }) {
+		uncounted := slices.DeleteFunc(slices.Clone(cmd.forms[0].syntax.Params[:at]), isKey)
+		return append(flags, LifetimeFlag+strconv.Itoa(at), UncountedFlag+strconv.Itoa(len(uncounted)))
+	} else if !some(func(f *form) bool { return !f.hasID || f.needsID }) {
 		return append(flags, WrapsFlag)
-	} else if !some(func(f *form) bool { return f.hasKeys() || f.groups != groups }) {
+	} else if flags[0] == "write" && !some(func(f *form) bool { return !f.isBare && !f.setsID }) {
+		flags = append(flags, BareFlag)
+	}
+	if !some(func(f *form) bool { return f.hasKeys() || f.groups != groups }) {
 		return append(flags, GroupsFlag+cmp.Or(groups, FirstGroup))
 	}
 	return flags

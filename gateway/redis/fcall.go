@@ -9,7 +9,7 @@ import (
 )
 
 // Call is the command that reaches the declared functions, and each other command that begins with a key.
-// It is followed by a name and "1", so that key is its argument CallKey.
+// It is followed by a name and a number of keys, so the first key is its argument CallKey.
 const (
 	Call    = "fcall"
 	CallKey = 3
@@ -39,10 +39,14 @@ func (c *Codec) resolve(cmd *command, args [][]byte) (_ *command, own [][]byte, 
 	switch cmd = c.callee(args[1]); {
 	case cmd == nil:
 		return nil, nil, respio.ErrFunction
-	case view(args[2]) != "1":
-		return nil, nil, "ERR the number of keys must be 1: a function takes its other keys as arguments"
+	case view(args[2]) == "1":
+		return cmd, args[CallKey-1:], ""
 	}
-	return cmd, args[CallKey-1:], ""
+	keys := CountedKeys(args)
+	if own = c.placeKeys(cmd, keys, args[CallKey+len(keys):]); own == nil {
+		return nil, nil, errKeyCount
+	}
+	return cmd, slices.Insert(own, 0, args[1]), ""
 }
 
 // callee gives nil if FCALL reaches nothing by the name.

@@ -180,7 +180,7 @@ func TestCommands(t *testing.T) {
 		"hello 3":                       "%7\r\n",
 		"client tracking on":            "-ERR client-side caching",
 		"cluster slots":                 "*2\r\n*5\r\n:0\r\n:8191\r\n*3\r\n$9\r\n127.0.0.1\r\n:7000\r\n$40\r\n",
-		"multi\nset b v":                "+OK\r\n-" + respio.ErrTransaction,
+		"multi\nset b v":                "+OK\r\n+QUEUED\r\n",
 		"POST / HTTP/1.1\nset b v":      "-ERR Protocol error",
 	} {
 		r := newRig("")

@@ -1,9 +1,13 @@
 package redis
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/network/hints"
 	"instep/internal/selftest/known"
 )
 
@@ -39,4 +43,46 @@ func TestReadsOfManyLargeValuesThatHaveNotBeenSeenArePaced(t *testing.T) {
 		wrong = fmt.Errorf("the node was given %d reads at once, each of which may be of %d bytes", taken, MaxValue)
 	}
 	known.Issue(t, "unseen-large-reads-stall-a-group", wrong)
+}
+
+// The library's prefix is "app:".
+func TestAPayeeWithoutATagIsNotPaidWithoutItsPrefix(t *testing.T) {
+	r := newRig("")
+	r.send("client setinfo lib-name ioredis\n")
+	var wrong error
+	if got := r.gives("fcall transfer 1 app:{b} id 60 shop 5"); strings.Contains(got, `"shop"`) {
+		wrong = fmt.Errorf("the node got %s", got)
+	}
+	known.Issue(t, "a-key-prefix-sends-a-transfer-to-another-account", wrong)
+}
+
+// Its connection breaks before the reply, and it sends the write again.
+func TestALibraryThatGivesNoNameAppliesNoWriteTwice(t *testing.T) {
+	r := newRig("")
+	r.router.cluster.StrictLibraries = true
+	r.send("incr b\n")
+	r.handler.Closed(nil)
+	r.another().send("incr b\n")
+	var wrong error
+	if taken := r.take(); len(taken) > 1 {
+		wrong = fmt.Errorf("the node got %q", taken)
+	}
+	known.Issue(t, "failover-doubles-increments", wrong)
+}
+
+// After a MOVED it has both nodes as masters, and asks each in turn.
+func TestAMapWithTwoNodesOfAGroupDoesNotCountItTwice(t *testing.T) {
+	first, second := newRig(""), new(rig)
+	c := first.router.cluster
+	second.Gateway = must(NewRouter(second, c, hints.NewTable(2), storeCodec).Open(c.Nodes[1])).(*Gateway)
+	second.Tick(0, port.Status{Role: port.Leader, Leader: 2, Term: 2, Serving: true})
+	second.handler = second.door.accept(second)
+	wrong := errors.New("each answered while it led")
+	for _, r := range []*rig{first, second} {
+		r.send("dbsize\n")
+		if r.answer(1, reply{kind: "int", n: 300}); string(r.out) != ":300\r\n" {
+			wrong = nil
+		}
+	}
+	known.Issue(t, "two-masters-count-a-group-twice", wrong)
 }

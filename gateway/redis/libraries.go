@@ -24,6 +24,7 @@ const (
 type library struct {
 	isLibrary           bool // it has said which
 	mayResend           bool // and is not known to hand each write of unknown outcome to its caller
+	hasNoPrefix         bool // it is known to have no setting that puts one before keys
 	libName, libVersion string
 	// isAsyncPy says that it is the asyncio client of a current redis-py. At CLUSTERDOWN, and at every fifth MOVED, that closes all
 	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
@@ -50,6 +51,7 @@ func (c *conn) setInfo(attribute []byte, value string) {
 		}
 	}
 	c.mayResend = !c.isOneOf("rueidis") && !c.isNodeRedis()
+	c.hasNoPrefix = c.isOneOf("go-redis", "rueidis", "redis-py")
 	c.byHost = !c.needsNodes()
 	if c.asksApart() && c.own.first == 1 && c.own.owed == 0 {
 		c.hasLanes = true // once it has asked a node for a map, it never connects to that address again
@@ -81,6 +83,10 @@ func (l *library) hasFewTries() bool { return l.isOneOf("go-redis") }
 
 // resendsOnlyRefused reports whether the client is known to take CLUSTERDOWN for the fate of one command, and not of its pipeline.
 func (l *library) resendsOnlyRefused() bool { return l.isOneOf("redis-py", "rueidis") }
+
+// diesAtAskAndClose reports whether the client is ioredis. It sends ASKING on the connection that gave ASK, and nothing
+// handles the failure of that command, so a close ends the application's process.
+func (l *library) diesAtAskAndClose() bool { return l.isOneOf("ioredis", "iovalkey") }
 
 // needsNodes reports whether the client must be given nodes' addresses only. A host's address enters and leaves the
 // map with its last lead, and the addresses of its home groups then change though their leaders do not.

@@ -37,7 +37,6 @@ func TestARetryIsNotDeniedForAReasonThatMayPass(t *testing.T) {
 			r.abandoned.add(1, maxPending)
 			r.send(once)
 		}, errBusy},
-		"a transaction": {func(r *rig) { r.send("multi\n" + once) }, respio.ErrTransaction},
 		"a later request": {func(r *rig) {
 			r.send(once + "incr b\n")
 			r.answer(1, reply{kind: "moved", n: 3})

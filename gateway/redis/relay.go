@@ -15,10 +15,11 @@ type relay struct {
 	stream netio.Conn
 	owed   []relayedRequest
 	since  time.Duration // when the wait for the first of those began
+	resp3  bool          // the protocol of its last request
 	logins int           // how many of its passwords have not been refused
 }
 
-// relayedRequest is a place in a connection's ring. The relay's own AUTH has no connection.
+// relayedRequest is a place in a connection's ring. The relay's own AUTH or HELLO has no connection.
 type relayedRequest struct {
 	conn  *conn
 	place uint32
@@ -52,6 +53,10 @@ func (c *conn) relay(group int, f *form, args [][]byte) {
 	if len(y.owed) >= maxOwed {
 		relayedRequest{c, place}.fail(errBusy)
 		return
+	}
+	if y.resp3 != c.RESP3 {
+		y.resp3 = c.RESP3
+		y.send(relayedRequest{}, [][]byte{[]byte("HELLO"), []byte(map[bool]string{false: "2", true: "3"}[y.resp3])})
 	}
 	y.send(relayedRequest{c, place}, args)
 }

@@ -77,3 +77,26 @@ func TestAHostThatTakesNoPasswordYetDoesNotAskForOne(t *testing.T) {
 		t.Errorf("the client got %q; closed: %v", got, r.closed)
 	}
 }
+
+func TestARelayedReplyIsInItsClientsProtocol(t *testing.T) {
+	h := newHostRig()
+	h.lead(0, false)
+	newer := h.another()
+	newer.send("hello 3\n")
+	newer.out = nil
+	newer.send("time\n")
+	h.send("time\n")
+	leader := h.dialled[h.router.cluster.Nodes[1].Client]
+	leader.expect(t, resp("HELLO", "3")+resp("time")+resp("HELLO", "2")+resp("time"))
+	leader.send("%0\r\n_\r\n*0\r\n$-1\r\n")
+	newer.expect(t, "_\r\n")
+	h.expect(t, "$-1\r\n")
+}
+
+func TestIORedisGetsNoASKOnAConnectionThatIsThenClosed(t *testing.T) {
+	r := newRig("")
+	r.send("client setinfo lib-name ioredis\nincr b\n")
+	r.answer(1, reply{kind: "moved"})
+	r.after(guessHold, leading)
+	r.expect(t, "+OK\r\n-MOVED 3300 127.0.0.1:7001\r\n")
+}

@@ -7,15 +7,14 @@ import (
 
 // Errors that say that a command did not run.
 const (
-	ErrSyntax      = "ERR syntax error"
-	ErrFunction    = "ERR Function not found"
-	ErrCursor      = "ERR invalid cursor"
-	ErrProtocol    = "ERR Protocol error: expected an array of bulk strings, of a size that is allowed"
-	ErrNoAuth      = "NOAUTH Authentication required."
-	ErrWrongPass   = "WRONGPASS invalid username-password pair or user is disabled."
-	ErrClients     = "ERR max number of clients reached"
-	ErrTransaction = "ERR transactions are not supported; commands are refused until EXEC or DISCARD"
-	ErrAborted     = "EXECABORT Transaction discarded because transactions are not supported."
+	ErrSyntax    = "ERR syntax error"
+	ErrFunction  = "ERR Function not found"
+	ErrCursor    = "ERR invalid cursor"
+	ErrProtocol  = "ERR Protocol error: expected an array of bulk strings, of a size that is allowed"
+	ErrNoAuth    = "NOAUTH Authentication required."
+	ErrWrongPass = "WRONGPASS invalid username-password pair or user is disabled."
+	ErrClients   = "ERR max number of clients reached"
+	ErrAborted   = "EXECABORT Transaction discarded because transactions are not supported."
 )
 
 // Errors for a request that passes a limit.
@@ -31,6 +30,9 @@ const (
 	ErrTerm        = "ERR a group's answer is not an integer, so there is no sum"
 	ErrSum         = "ERR the sum of the groups' answers would overflow"
 )
+
+// Unavailable takes the place of ERR in such an error, for a client of the proxy that might take ERR for a null.
+const Unavailable = "UNAVAILABLE "
 
 // Errors for a write that ran, or may have.
 const (

@@ -20,6 +20,18 @@ const (
 	maxDigits = 10
 )
 
+// The words by which the proxy numbers a write do not count against the limits, since its client has not sent them.
+const (
+	numbered    = "$8\r\nNUMBERED\r\n"
+	numberWords = 3
+	numberBytes = 128
+)
+
+func isNumbered(request []byte) bool {
+	_, words, _ := bytes.Cut(request, []byte{'\n'})
+	return bytes.HasPrefix(words, []byte(numbered))
+}
+
 // Outcome is what the parser found.
 type Outcome uint8
 
@@ -72,7 +84,9 @@ func (s *Parser) Next(p []byte, args [][]byte, limit int) (_ [][]byte, used int,
 	}
 	s.Need = 0
 	count, at, o := Header(p, 0, '*')
-	if count > MaxArgs+1 {
+	if count > MaxArgs+1 && count <= MaxArgs+1+numberWords && len(p) < at+len(numbered) {
+		return args, 0, Incomplete
+	} else if count > MaxArgs+1 && (count > MaxArgs+1+numberWords || !isNumbered(p)) {
 		s.skipArgs = count
 		return args, at, RequestTooLarge
 	}
@@ -93,7 +107,7 @@ func (s *Parser) Next(p []byte, args [][]byte, limit int) (_ [][]byte, used int,
 			s.skipBytes = n + 2
 			s.skipArgs = count - 1
 			return args, at, ValueTooLarge
-		case end > limit:
+		case end > limit && (end > limit+numberBytes || !isNumbered(p)):
 			s.skipBytes = n + 2
 			s.skipArgs = count - 1
 			return args, at, RequestTooLarge
@@ -173,7 +187,7 @@ func ReplyEnd(p []byte, at int) (end int, o Outcome) {
 	if at >= len(p) {
 		return 0, Incomplete
 	}
-	if p[at] != '*' && p[at] != '$' && p[at] != '%' {
+	if isNull := at+1 < len(p) && p[at+1] == '-'; isNull || p[at] != '*' && p[at] != '$' && p[at] != '%' {
 		n := bytes.IndexByte(p[at:], '\n')
 		if n < 0 {
 			return 0, Incomplete

@@ -12,7 +12,7 @@ type Peer struct {
 	ID      int64
 	Name    string
 	RESP3   bool
-	InMulti bool // the server must refuse all but EXEC, DISCARD and QUIT with ErrTransaction
+	InMulti bool // the server must answer all but EXEC, DISCARD and QUIT with Queued
 }
 
 // Fits reports whether a command has the right number of args. An arity is that number, or minus the least number.
@@ -121,9 +121,11 @@ func (*Peer) Config(e *Encoder, args [][]byte) {
 	}
 }
 
-// Multi answers MULTI. There are no transactions, but MULTI itself is not refused. A library sends a whole transaction
-// before it reads, and some stop reading at an error for MULTI, so that their next command takes one of the later
-// replies. All of them know the way in which Redis gives up a transaction: errors for its commands, and EXECABORT.
+// Queued is the reply to a command after MULTI, which never runs.
+const Queued = "+QUEUED\r\n"
+
+// Multi answers MULTI. There are no transactions, but only EXEC says so. A library sends a whole transaction before
+// it reads, and some stop reading at any earlier error, so that their next command takes one of the later replies.
 func (p *Peer) Multi(e *Encoder, _ [][]byte) {
 	p.InMulti = true
 	e.OK()

@@ -20,3 +20,7 @@ None was built. What works is on the client's side: `ONCE`, or the settings in d
 A pipeline of redis-py's asyncio client also [resends writes that were answered](a-lull-makes-asyncio-pipelines-lose-writes.md), which can undo later ones.
 
 **Fix.** [The proxy](../proxy.md) gives the library one address that never fails over, and does the routing itself. `TestWritesWhoseRepliesAreLostApplyOnce` requires the right result through it, and `TestThroughTheProxyLibrariesApplyNothingTwiceOrOutOfOrder` runs the real libraries. A library that connects directly still does this, which docs/limits.md says.
+
+**The default.** A new cluster has `strict_writes=libraries`: a connection that names a library gets no write without an id, unless that is rueidis or node-redis, or it has said `CLIENT NO-RESEND ON`.
+`TestALibraryThatMayResendGetsNoWriteWithoutAnID` shows that, and `TestEachLibraryFollowsThePage` with the real libraries. The cluster file keeps the value in a second field, since 0.5.0 reads a boolean under that name.
+It stays **open** for libraries that give no name, which cannot be told from `redis-cli`. `TestALibraryThatGivesNoNameAppliesNoWriteTwice` is expected to fail.

@@ -123,6 +123,15 @@ func (t *Term) field(name string) *Term {
 	return nil
 }
 
+// Argument gives the argument that is the whole value of a request's field, if one is. t may be nil.
+func (t *Term) Argument(field string) (p Param, ok bool) {
+	value := t.field(field)
+	if value == nil || value.Kind != TermName || value.scope.index(value.Text) < 0 {
+		return p, false
+	}
+	return value.scope.Params[value.scope.index(value.Text)], true
+}
+
 // CheckRoutedBy requires that a field of a request is an argument that chooses the group.
 // A read may leave the field out, and a command that takes another may leave it to that.
 func (t *Term) CheckRoutedBy(field string, writes bool) error {

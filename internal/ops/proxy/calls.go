@@ -28,6 +28,12 @@ func (p *proxy) declared(name []byte, args [][]byte) (cmd command, ok bool) {
 		}
 		callee.arity, callee.key = cmd.arity, cmd.key
 		cmd = callee
+		if counted := len(redis.CountedKeys(args)); counted > 1 {
+			cmd.anyKeys = []places{{2, 1 + counted}}
+			if cmd.lifetime > 0 {
+				cmd.lifetime = counted + cmd.uncounted
+			}
+		}
 		args = args[redis.CallKey-1:]
 	}
 	for _, places := range cmd.anyKeys {

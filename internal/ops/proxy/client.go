@@ -13,7 +13,7 @@ const (
 	maxOwed    = 16 << 10 // commands without a reply
 	maxPending = 8 << 20  // their bytes
 	maxUnread  = 32 << 20 // large, because many clients write a whole pipeline before they read
-	// Past dropUnread, large replies that were already under way are replaced by an error.
+	// Past dropUnread, large replies to reads that were already under way are replaced by an error.
 	dropUnread = 128 << 20
 	// While the proxy is crowded, those bounds on bytes are divided by crowding.
 	crowding = 128
@@ -24,7 +24,7 @@ const (
 	heavyWindow = 4096
 	// largeSize is that from which a request or a reply is heavy.
 	largeSize = 8 << 10
-	// firstReplySize is expected of a new client's reads.
+	// firstReplySize is expected of a new client's commands.
 	firstReplySize = 64 << 10
 
 	loginTimeout = 30 * time.Second
@@ -34,6 +34,7 @@ const (
 type client struct {
 	respio.Parser
 	respio.Peer
+	backlog
 	proxy  *proxy
 	stream netio.Conn
 	heard  time.Duration
@@ -51,27 +52,33 @@ type client struct {
 	// overdueUntil is set when a command expires while others wait unread, which may be as old.
 	overdueUntil time.Duration
 
-	login    *login // that its next command waits for
-	isKnown  bool
-	weight   weight           // of the lanes that it uses
-	own      map[*group]*lane // those lanes, if they are apart
-	isPaused bool
-	isEnding bool // it is to be closed once its replies are out
-	isClosed bool
+	login        *login // that its next command waits for
+	isKnown      bool
+	raisesErrors bool             // it has named a library that takes no error for a result
+	weight       weight           // of the lanes that it uses
+	own          map[*group]*lane // those lanes, if they are apart
+	isPaused     bool
+	isEnding     bool // it is to be closed once its replies are out
+	isClosed     bool
 }
 
 func (p *proxy) accept(stream netio.Conn) netio.Handler {
 	p.lastClient++
 	c := &client{Peer: respio.Peer{ID: p.lastClient}, proxy: p, stream: stream, heard: p.net.Now(),
 		isKnown: p.Password == "", replySize: firstReplySize}
-	if len(p.clients) >= maxClients {
+	if len(p.clients) >= p.mostClients() {
 		c.refuse(respio.ErrClients)
-		c.isEnding = true
-		c.advance()
+		c.isEnding, c.isClosed = true, true
+		stream.Close() // its descriptor is needed
 	} else {
 		p.clients = append(p.clients, c)
 	}
 	return c
+}
+
+// mostClients leaves descriptors for the lanes of all groups, and for inquiries.
+func (p *proxy) mostClients() int {
+	return min(maxClients, max(p.descriptors-len(p.groups)*(int(apart)+mostApart)-spareDescriptors, p.descriptors/2))
 }
 
 // Received implements netio.Handler.
@@ -181,12 +188,11 @@ func (c *client) finish(q *request, reply []byte) {
 			c.needsUntil = c.proxy.tickedAt + longestPipeline
 		}
 	}
-	if q.effect == reads && reply[0] != '-' {
-		c.replySize = max(len(reply), c.replySize-c.replySize>>3)
-		c.proxy.large[q.slot] = uint16(len(reply) / largeSize)
+	if reply[0] != '-' {
+		c.measure(q, len(reply))
 	}
-	if len(reply) >= largeSize && c.proxy.exceeds(c.unread(), dropUnread) {
-		reply = []byte("-" + respio.ErrDropped + "\r\n")
+	if q.effect == reads && len(reply) >= largeSize && c.proxy.exceeds(c.unread()+max(len(reply)-respio.MaxValue, 0), dropUnread) {
+		reply = []byte("-" + c.recode(reads, respio.ErrDropped) + "\r\n")
 	}
 	if q.rewrite != nil {
 		e := respio.Encoder{Buf: slices.Clone(reply)}
@@ -231,12 +237,12 @@ func (c *client) advance() {
 // order, so a client changes to lanes of another weight only when it has no request in any.
 func (c *client) forward(q *request) (left bool) {
 	p := c.proxy
-	cost := int(q.size)
+	cost := int(q.size) + c.replySize
 	if q.effect == reads {
-		cost += max(c.replySize, int(p.large[q.slot])*largeSize)
+		cost = max(cost, int(q.size)+int(p.large[q.slot])*largeSize)
 	}
 	switch weight := c.weigh(q); {
-	case p.exceeds(c.stream.Queued(), maxUnread), p.followsLooseWrite(q):
+	case c.isBehind(), p.followsLooseWrite(q):
 		return false
 	case c.inLanes == 0:
 		c.weight = weight
@@ -244,21 +250,26 @@ func (c *client) forward(q *request) (left bool) {
 	case weight > c.weight, c.inLanes >= heavyWindow, p.exceeds(c.cost+cost, windowBytes):
 		return false
 	}
-	q.cost = int32(cost)
+	q.cost, q.deadline = int32(cost), c.deadlineOf(q)
 	c.cost += cost
 	c.inLanes++
-	c.laneTo(p.bySlot[q.slot]).take(q)
+	c.laneFor(q).take(q)
 	return true
 }
 
-func (c *client) laneTo(g *group) *lane {
+func (c *client) laneFor(q *request) *lane {
+	g := c.proxy.bySlot[q.slot]
 	if c.weight < apart {
 		return g.lanes[c.weight]
 	} else if c.own == nil {
 		c.own = map[*group]*lane{}
 	}
 	if c.own[g] == nil {
-		c.own[g] = g.laneApart()
+		awaited := g
+		if len(q.otherSlots) > 0 {
+			awaited = c.proxy.bySlot[q.otherSlots[0]]
+		}
+		c.own[g] = g.laneApart(awaited)
 	}
 	return c.own[g]
 }
@@ -281,7 +292,8 @@ func (p *proxy) tickClients() {
 	held, unfinished := 0, 0
 	p.pace = 0
 	p.clients = slices.DeleteFunc(p.clients, func(c *client) bool {
-		for len(c.owed) > 0 && now >= c.owed[0].deadline {
+		c.tickBacklog(now)
+		for len(c.owed) > 0 && now >= c.deadlineOf(c.owed[0]) {
 			if c.isPaused {
 				c.overdueUntil = now + p.Timeout
 			}

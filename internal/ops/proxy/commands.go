@@ -19,10 +19,11 @@ type command struct {
 	key    int // the place of its first key, or 0
 	effect effect
 	// lifetime, if not 0, is the place of the argument that says how long its id lasts, as if it were not called by FCALL.
-	lifetime int
-	waits    bool   // its reply may wait for another group
-	groups   string // for one without a key: as it was declared, redis.FirstGroup, or empty if that is not known
-	anyKeys  []places
+	lifetime  int
+	uncounted int    // that place among the arguments that are no keys
+	waits     bool   // its reply may wait for another group
+	groups    string // for one without a key: as it was declared, redis.FirstGroup, or empty if that is not known
+	anyKeys   []places
 	// otherSlots has the slots of those keys, in one use of it.
 	otherSlots []uint16
 }
@@ -59,25 +60,8 @@ func parseCommands(reply resp.Reply) (map[string]command, error) {
 		var flags []string
 		for _, flag := range entry.Items[2].Items {
 			flags = append(flags, content(flag))
-			if groups, ok := strings.CutPrefix(content(flag), redis.GroupsFlag); ok {
-				cmd.groups = groups
-			} else if place, ok := strings.CutPrefix(content(flag), redis.LifetimeFlag); ok {
-				n, err := strconv.ParseUint(place, 10, 16)
-				if err != nil {
-					return nil, errCommands
-				}
-				cmd.lifetime = 1 + int(n)
-			} else if place, ok := strings.CutPrefix(content(flag), redis.AnyKeyFlag); ok {
-				place, goesOn := strings.CutSuffix(place, "+")
-				n, err := strconv.ParseUint(place, 10, 16)
-				if err != nil {
-					return nil, errCommands
-				}
-				run := places{1 + int(n), 2 + int(n)}
-				if goesOn {
-					run.to = math.MaxInt
-				}
-				cmd.anyKeys = append(cmd.anyKeys, run)
+			if err := cmd.takeFlag(content(flag)); err != nil {
+				return nil, errCommands
 			}
 		}
 		if cmd.waits = slices.Contains(flags, redis.WaitsFlag); cmd.waits && cmd.anyKeys == nil {
@@ -86,6 +70,8 @@ func parseCommands(reply resp.Reply) (map[string]command, error) {
 		switch {
 		case slices.Contains(flags, redis.WrapsFlag), cmd.lifetime > 0:
 			cmd.effect = writesOnce
+		case slices.Contains(flags, redis.BareFlag) && !strings.HasPrefix(name, "session."): // the group refuses those with a number
+			cmd.effect = writesUnnumbered
 		case slices.Contains(flags, "write"):
 			cmd.effect = writes
 		case !slices.Contains(flags, "readonly"):
@@ -98,6 +84,30 @@ func parseCommands(reply resp.Reply) (map[string]command, error) {
 	}
 	commands["command"] = command{arity: -1, groups: redis.FirstGroup}
 	return commands, nil
+}
+
+// takeFlag reads a flag that has a value.
+func (cmd *command) takeFlag(flag string) error {
+	name, value, _ := strings.Cut(flag, "_")
+	digits, goesOn := strings.CutSuffix(value, "+")
+	n, err := strconv.ParseUint(digits, 10, 16)
+	place := 1 + int(n)
+	switch name += "_"; {
+	case name == redis.GroupsFlag:
+		cmd.groups = value
+		return nil
+	case name == redis.LifetimeFlag:
+		cmd.lifetime = place
+	case name == redis.UncountedFlag:
+		cmd.uncounted = place
+	case name == redis.AnyKeyFlag && goesOn:
+		cmd.anyKeys = append(cmd.anyKeys, places{place, math.MaxInt})
+	case name == redis.AnyKeyFlag:
+		cmd.anyKeys = append(cmd.anyKeys, places{place, place + 1})
+	default:
+		return nil
+	}
+	return err
 }
 
 // run carries out a command, or starts to. It reports false if the command must be given again later.
@@ -121,7 +131,7 @@ func (c *client) run(args [][]byte) (taken bool) {
 	case !c.isKnown && !own.isOpen:
 		c.refuse(respio.ErrNoAuth)
 	case c.InMulti && !own.endsMulti:
-		c.deny(cmd, respio.ErrTransaction)
+		c.say([]byte(respio.Queued))
 	case !isDeclared:
 		e := p.encoder(c.RESP3)
 		if own.run(c, e, args); c.login != nil {
@@ -136,7 +146,9 @@ func (c *client) run(args [][]byte) (taken bool) {
 	return true
 }
 
-func (c *client) deny(cmd command, refusal string) { c.refuse(cmd.effect.denial(refusal)) }
+func (c *client) deny(cmd command, refusal string) {
+	c.refuse(c.recode(cmd.effect, cmd.effect.denial(refusal)))
+}
 
 // denial gives the error for a command that was not run. One with an id may be the retry of one that was.
 func (e effect) denial(refusal string) string {

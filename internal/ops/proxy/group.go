@@ -44,15 +44,17 @@ func newGroup(p *proxy, s shard) *group {
 	return g
 }
 
-// laneApart gives a lane that nobody is using, or if there are too many the one that has waited least.
-func (g *group) laneApart() *lane {
+// laneApart gives a lane that nobody is using, for a request that may wait for some group.
+// If there are too many, it gives the one that has waited least of those that wait for that group.
+func (g *group) laneApart(awaited *group) *lane {
 	others := g.lanes[apart:]
 	if i := slices.IndexFunc(others, func(l *lane) bool { return !l.isBusy() }); i >= 0 {
+		others[i].awaited = awaited
 		return others[i]
-	} else if len(others) == mostApart {
-		return slices.MinFunc(others, func(a, b *lane) int { return cmp.Compare(a.delay(), b.delay()) })
+	} else if alike := slices.DeleteFunc(slices.Clone(others), func(l *lane) bool { return l.awaited != awaited }); len(others) >= mostApart && len(alike) > 0 {
+		return slices.MinFunc(alike, func(a, b *lane) int { return cmp.Compare(a.delay(), b.delay()) })
 	}
-	g.lanes = append(g.lanes, &lane{proxy: g.proxy, group: g})
+	g.lanes = append(g.lanes, &lane{proxy: g.proxy, group: g, awaited: awaited})
 	return g.lanes[len(g.lanes)-1]
 }
 

@@ -19,7 +19,7 @@ const (
 	heldFor   = 10 * time.Second
 )
 
-// weight is how long a request may hold up those behind it. A group has a lane for each but the last, and up to mostApart for that.
+// weight is how long a request may hold up those behind it. A group has a lane for each but the last, and about mostApart for that.
 type weight uint8
 
 const (
@@ -33,8 +33,9 @@ const (
 type lane struct {
 	proxy   *proxy
 	group   *group
-	waiting queue // not on the link
-	link    *link // nil until it is needed
+	awaited *group // see laneApart
+	waiting queue  // not on the link
+	link    *link  // nil until it is needed
 	session
 
 	isListed   bool // in the proxy's due

@@ -11,6 +11,9 @@ import (
 	"instep/internal/ops/resp"
 )
 
+// leastSilence is more than a node keeps a request that waits for a lock, or for its group.
+const leastSilence = 2 * time.Second
+
 // openEnded begins the errors with which a node says that it has lost the lead, or waited in vain.
 var openEnded = []string{respio.ErrOutcome, respio.ErrInterrupted, respio.ErrTimeout}
 
@@ -47,7 +50,7 @@ func (k *link) hasRoom() bool { return k.isOpen() && len(k.flight) < laneWindow 
 // isDead reports whether the link has long owed a reply. Its node may still lead, and be reached by another.
 func (k *link) isDead() bool {
 	p := k.lane.proxy
-	return (!k.isOpen() || len(k.flight) > 0) && p.net.Now() > k.heard+2*p.Timeout
+	return (!k.isOpen() || len(k.flight) > 0) && p.net.Now() > k.heard+max(2*p.Timeout, leastSilence)
 }
 
 func (k *link) send(q *request) {

@@ -21,7 +21,7 @@ var locals = map[string]local{
 	"hello":     {arity: -1, run: (*client).hello, isOpen: true},
 	"auth":      {arity: -2, run: (*client).auth, isOpen: true},
 	"quit":      {arity: -1, run: (*client).quit, isOpen: true, endsMulti: true},
-	"client":    {arity: -2, run: (*client).Client},
+	"client":    {arity: -2, run: (*client).client},
 	"config":    {arity: -3, run: (*client).Config},
 	"info":      {arity: -1, run: (*client).info},
 	"select":    {arity: 2, run: (*client).selectDB},

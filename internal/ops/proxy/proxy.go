@@ -15,13 +15,15 @@ import (
 	"time"
 
 	"instep/gateway/respio"
+	"instep/internal/engine/clients/quota"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
 )
 
 const (
-	tickEvery  = 20 * time.Millisecond
-	maxClients = 10_000
+	tickEvery        = 20 * time.Millisecond
+	maxClients       = 10_000
+	spareDescriptors = 64
 	// Once the clients' buffers hold maxHeld bytes, each client has much smaller bounds.
 	maxHeld = 512 << 20
 	// A batch costs a group much the same whatever its size, so lanes gather requests between two sends. Each active client
@@ -58,10 +60,11 @@ type proxy struct {
 	inquiries []*inquiry
 	due       []*lane // those that may have something to send
 
-	clients    []*client
-	lastClient int64
-	isCrowded  bool
-	isClogged  bool // unfinished requests alone take maxHeld
+	clients     []*client
+	lastClient  int64
+	descriptors int // that the process may have
+	isCrowded   bool
+	isClogged   bool // unfinished requests alone take maxHeld
 	// large has, for each slot, the size of its last reply to a read, in units of largeSize.
 	large [deploy.Slots]uint16
 	// heldUntil has, for each slot, the time until which its requests go apart.
@@ -108,7 +111,7 @@ func Run(ctx context.Context, front, back netio.Net, o Options) error {
 }
 
 func start(front, back netio.Net, o Options) *proxy {
-	p := &proxy{Options: o, net: back, layout: new(layout)}
+	p := &proxy{Options: o, net: back, layout: new(layout), descriptors: quota.Descriptors()}
 	if o.Password != "" {
 		p.passwords = []string{o.Password}
 	}

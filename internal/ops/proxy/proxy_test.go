@@ -59,7 +59,7 @@ func TestAReadIsNotResentBehindALaterWrite(t *testing.T) {
 	c.send("get b\nadd b 1\nget b\n")
 	w.work()
 	w.kill()
-	w.expect(c, "-"+respio.ErrInterrupted, "+OK", bulk("01"))
+	w.expect(c, "-UNAVAILABLE read interrupted by a change of leader", "+OK", bulk("01"))
 	w.expect(other, bulk("01"), bulk("01"))
 }
 
@@ -193,7 +193,7 @@ func TestReplies(t *testing.T) {
 		"watch b\n":                 {"-ERR unknown command 'watch'"},
 		"dump\n":                    {"-" + errNoRoute},
 		"scan 99999999\nscan x\n":   {"-" + respio.ErrCursor, "-" + respio.ErrCursor},
-		"multi\nadd b 1\nexec\n":    {"+OK", "-" + respio.ErrTransaction, "-" + respio.ErrAborted},
+		"multi\nadd b 1\nexec\n":    {"+OK", "+QUEUED", "-" + respio.ErrAborted},
 		"select 0\ncluster slots\n": {"+OK", "-ERR This instance has cluster support disabled"},
 	} {
 		w := newWorld(t, "")
@@ -261,7 +261,7 @@ func TestAProxyThatStopsCutsNoPipelineThatHasWritten(t *testing.T) {
 	writer.send("add b 1\n")
 	midway.send(" b\n")
 	w.expect(writer, "-"+errStopping)
-	w.expect(midway, "-"+errStopping)
+	w.expect(midway, "-UNAVAILABLE"+strings.TrimPrefix(errStopping, "ERR"))
 	if !reader.closed {
 		t.Error("a silent client that has written nothing is still connected")
 	}

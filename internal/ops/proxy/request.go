@@ -73,7 +73,7 @@ func (q *request) giveUp(ofRead, notRun string) {
 
 func (q *request) fail(text string) {
 	var e respio.Encoder
-	e.Error(text)
+	e.Error(q.client.recode(q.effect, text))
 	q.client.finish(q, e.Buf)
 }
 

@@ -55,12 +55,19 @@ type wire struct {
 	in, out        []byte // for the proxy, and from it
 	paused, closed bool
 	known, barred  bool
+	isSlow         bool // its client has not read what is in out
 }
 
-func (w *wire) Queued() int       { return 0 }
 func (w *wire) Pause(paused bool) { w.paused = paused }
 func (w *wire) Close()            { w.closed = true }
 func (w *wire) Port() int         { return 6379 }
+
+func (w *wire) Queued() int {
+	if w.isSlow && !w.closed {
+		return len(w.out)
+	}
+	return 0
+}
 
 func (w *wire) Write(p []byte) {
 	if !w.closed {
@@ -246,9 +253,10 @@ func (w *world) shard(group int) string {
 }
 
 func (w *world) describe() string {
-	lines := []string{"get 2 1 readonly", "mget -2 1 readonly", "add -3 1 write", "raise 3 1 write", "once -4 1 write wraps",
+	lines := []string{"get 2 1 readonly", "mget -2 1 readonly", "add -3 1 write", "raise 3 1 write", "take 2 1 write", "once -4 1 write wraps",
 		"size 1 0 readonly groups_sum", "scan 2 0 readonly groups_scan", "dump 1 0 readonly groups_own", "watch 2 0 fast", "pay 4 1 write waits lifetime_2",
-		"fcall -3 3 write", "fcall|once -7 3 write lifetime_2", "fcall|give 8 3 write waits lifetime_2 anykey_3", "ticket 2 1 readonly"}
+		"fcall -3 3 write", "fcall|once -7 3 write lifetime_2 uncounted_1", "fcall|give 8 3 write waits lifetime_2 uncounted_1 anykey_3",
+		"ticket 2 1 readonly", "signed -3 1 write bare"}
 	if !w.isOld {
 		lines = append(lines, "session.open 3 1 write", "session.settle 4 1 write", "numbered -4 0 write wraps")
 	}
@@ -265,6 +273,9 @@ func (w *world) describe() string {
 func (s *store) apply(words []string) (reply string) {
 	switch strings.ToLower(words[0]) {
 	case "get":
+		return bulk(s.values[words[1]])
+	case "take":
+		defer delete(s.values, words[1])
 		return bulk(s.values[words[1]])
 	case "mget":
 		return array("_\r\n", "%1\r\n"+bulk("_\r\n")+number(-1))

@@ -24,6 +24,7 @@ const CodeFailed = "ERR the command was not run: its code"
 var refusals = map[string]Refusal{
 	"TRYAGAIN":                     NeverApplied,
 	"CLUSTERDOWN":                  NeverApplied,
+	respio.Unavailable:             NeverApplied,
 	"OOM":                          NeverApplied,
 	"LOADING":                      NeverApplied,
 	"ERR the node is overloaded":   NeverApplied,
