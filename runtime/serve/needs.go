@@ -15,14 +15,15 @@ import (
 
 // needs is what the host's nodes must find on its disk. A node learns of an empty disk only by reading Boot,
 // and of an old one only if it also arms its witness. Any other would repeat or contradict what it has answered.
+// So would one that is its whole group, since it has nobody to catch up from. It may be blank only where it has never run.
 // The disk is one that the design `written` has filled.
 func (s *server) needs(written *schema.Schema) (need wal.Need) {
-	design := s.config.Design
+	design, isAlone := s.config.Design, s.config.Cluster.Replicas == 1
 	for _, n := range s.config.Cluster.NodesOn(s.config.Host) {
 		if isDurable(design.Schema, n.Index) && isDurable(written, n.Index) {
 			role := &design.Roles[design.Schema.Nodes[n.Index].Role]
-			need.Data = need.Data || !role.ReadsBoot
-			need.Latest = need.Latest || !role.ReadsBoot || !role.WritesBoot
+			need.Data = need.Data || !role.ReadsBoot || isAlone && s.self().HasReceipt()
+			need.Latest = need.Latest || !role.ReadsBoot || !role.WritesBoot || isAlone
 		}
 	}
 	return need

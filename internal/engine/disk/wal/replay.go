@@ -15,9 +15,10 @@ const readAhead = 256 << 10
 
 // replay is what a recovery has learnt from reading the log.
 type replay struct {
-	rebuilt []rebuilt // by slot
-	checks  []uint32  // by slot, of the last chunk that the node's state includes
-	steps   *replayer
+	readFrom int64     // the position at which it began
+	rebuilt  []rebuilt // by slot
+	checks   []uint32  // by slot, of the last chunk that the node's state includes
+	steps    *replayer
 
 	reader  *record.Reader // at the end of the log; nil if there is none
 	end     record.End
@@ -51,7 +52,8 @@ func (r *recovery) replayLog() (bad []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	in := r.folder.Read(min(r.firstNeeded(), tailStart, r.firstAhead()))
+	r.readFrom = min(r.firstNeeded(), tailStart, r.firstAhead())
+	in := r.folder.Read(r.readFrom)
 	r.steps = newReplayer(r.target, len(r.rebuilt))
 	defer func() {
 		in.Close()

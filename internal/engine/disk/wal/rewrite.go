@@ -44,7 +44,7 @@ func (r *recovery) noteMended() error {
 	return nil
 }
 
-// rewrite writes again the blocks that no flush is known to have covered, and what shadows have, and flushes them.
+// rewrite writes again the blocks that no flush is known to have covered, and what shadows have, and flushes all that recovery has read.
 // The segments lack those that were read from the tail. For the others a flush alone would not do: when one fails,
 // Linux marks its pages as clean and goes on showing them, so that later flushes succeed while the disk still lacks them.
 //
@@ -57,16 +57,36 @@ func (r *recovery) rewrite() error {
 	for i, s := range r.kept {
 		used := r.endOf(i) - s.start
 		pages := r.doubtful(s.number, used)
-		if r.endOf(i) < r.lastCheckpoint() && pages == nil {
+		if r.endOf(i) < r.readFrom && pages == nil {
 			continue
 		}
 		if err := r.rewriteSegment(s.number, pages, used); err != nil {
 			return err
 		}
 	}
+	if err := r.flushLoaded(); err != nil {
+		return err
+	}
 	r.flushed = r.place.Position
 	r.flushing = r.flushed
 	r.placed = r.flushed
+	return nil
+}
+
+// flushLoaded flushes the checkpoints from which the nodes were rebuilt. Whoever copied them here may not have.
+func (r *recovery) flushLoaded() error {
+	for slot := range r.nodes {
+		file := record.CheckpointFile{Slot: slot, Position: r.nodes[slot].last()}
+		if file.Position == 0 {
+			continue
+		}
+		f, err := r.Disk.Write(file.Name())
+		if err != nil {
+			return err
+		} else if err := errors.Join(r.syncFile(f), f.Close()); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -104,7 +124,7 @@ func (r *recovery) rewriteSegment(number int, pages []span, used int64) error {
 	// The flush after the boots also truncates it, once the next header is on disk.
 	r.full = append(r.full, fullSegment{f, used, size > toPageEnd(used)})
 	if spans == nil {
-		return r.syncSegment(f)
+		return r.syncFile(f)
 	}
 	for _, s := range spans {
 		for from := s.from; from < s.to; from += rewritePiece {
@@ -142,13 +162,13 @@ func (r *recovery) overwrite(f File, s record.Shadow) error {
 	if _, err := f.WriteAt(s.Bytes, s.Offset); err != nil {
 		return err
 	}
-	if err := r.syncSegment(f); err != nil {
+	if err := r.syncFile(f); err != nil {
 		return err
 	}
 	return r.Disk.Remove(name)
 }
 
-func (r *recovery) syncSegment(f File) error {
+func (r *recovery) syncFile(f File) error {
 	if err := f.Sync(); err != nil {
 		return r.check(failedFlush{err})
 	}

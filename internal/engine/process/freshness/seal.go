@@ -41,6 +41,12 @@ func (h Host) receipt() (*record.Receipt, error) {
 	return record.ReadReceipt(content), err
 }
 
+// HasReceipt reports whether the folder shows, even without the host's data, that the host has booted.
+func (h Host) HasReceipt() bool {
+	receipt, _ := h.receipt() // the opening of the log reports that error
+	return receipt != nil
+}
+
 // readSeal gives nil unless there is a whole seal, and nothing on the disk shows that it is old.
 func (h Host) readSeal() (*seal, error) {
 	content, err := readIfAny(h.sealFile())
