@@ -20,11 +20,7 @@ func TestCommandsFinishWithoutADeadMachineWhichThenCatchesUp(t *testing.T) {
 	f.instep("verify").ends(0)
 	f.cutPower("m2")
 
-	f.spawn(tool, "new", f.dir("next"), "--from", "kv").ends(0)
-	settings := filepath.Join(f.dir("next"), "instep.toml")
-	text, err := os.ReadFile(settings)
-	f.must(err, os.WriteFile(settings, regexp.MustCompile(`(?m)^BatchBytes = .*`).ReplaceAll(text, []byte(`BatchBytes = "131072"`)), 0o600))
-	upgraded := gives[cluster.Upgraded](f.instep("upgrade", f.dir("next"), "--unchecked", "--json"))
+	upgraded := gives[cluster.Upgraded](f.instep("upgrade", f.storeWithSmallerBatches(), "--unchecked", "--json"))
 	if upgraded.From == upgraded.To || !slices.Equal(upgraded.Absent, []string{"m2"}) {
 		t.Fatalf("%#v", upgraded)
 	}
@@ -118,4 +114,25 @@ func TestSetNamesDeadMachinesThoughNoOtherCanRestart(t *testing.T) {
 	f := found(t, "kv", 3, "groups = 1\nreplicas = 3\nno_check = true\nno_copy = true")
 	f.cutPower("m1")
 	f.requireSaid(f.instep("set", "memory_mib=500").ends(3), "m1 did not answer, and may lack the settings; the machines that answered have saved")
+}
+
+// No command has told the tool's folder of the fourth machine.
+func TestAnUpgradeTakesAMachineThatHasJoined(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, "groups = 1\nreplicas = 3\nno_check = true\nno_copy = true")
+	stale := f.dir("stale")
+	f.must(os.CopyFS(stale, os.DirFS(f.dir("tool"))), os.Chmod(stale, 0o700), os.Chmod(filepath.Join(stale, deploy.FileName), 0o600))
+	f.join("m4")
+	upgraded := gives[cluster.Upgraded](f.spawn(tool, "upgrade", f.storeWithSmallerBatches(), "--dir", stale, "--unchecked", "--json"))
+	if installed, err := os.ReadFile(filepath.Join(f.dir("m4"), "bin", "design-hash")); upgraded.Hosts != 4 || string(installed) != upgraded.To {
+		t.Errorf("m4 has the design %s (%v) after %#v", installed, err, upgraded)
+	}
+}
+
+func (f *fleet) storeWithSmallerBatches() string {
+	f.spawn(tool, "new", f.dir("next"), "--from", "kv").ends(0)
+	settings := filepath.Join(f.dir("next"), "instep.toml")
+	text, err := os.ReadFile(settings)
+	f.must(err, os.WriteFile(settings, regexp.MustCompile(`(?m)^BatchBytes = .*`).ReplaceAll(text, []byte(`BatchBytes = "131072"`)), 0o600))
+	return f.dir("next")
 }

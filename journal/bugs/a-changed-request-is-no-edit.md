@@ -7,7 +7,7 @@
 **Cause.** Only the design's code is compared, and a model's clients make their requests without the declarations.
 
 **Fix.** Each command, answer and order that both versions declare is compared as text, without its layout. Forms that only refuse are left out, and so are names that one version lacks.
-A new answer that hides an old one with another `when` is not seen.
+[A new answer that hides an old one](a-new-answer-that-hides-an-old-one-is-no-edit.md) was not seen until later.
 
 **Cost.** A new option of an old command needs acceptance. The store accepts one more edit, of the order `trust`.
 

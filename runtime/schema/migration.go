@@ -135,7 +135,7 @@ func RouteBetween(from, to *Schema) (Route, error) {
 // and a way forward on which a rule would not read what its author saw, or a record would not gain its field.
 func (r Route) RequireWhole() error {
 	if !r.Back {
-		return cmp.Or(r.requireFieldsLast(), r.requireFieldsGained())
+		return cmp.Or(r.requireFieldsLast(), r.requireFieldsGained(), r.requireFieldsEverywhere())
 	}
 	for _, m := range r.migrations {
 		if err := m.requireWayBack(r.Owner, r.end); err != nil {
@@ -178,6 +178,57 @@ func (r Route) requireFieldsGained() error {
 						"give the migration forward.%[2]s and back.%[2]s", field, v.Name)
 				}
 			}
+		}
+	}
+	return nil
+}
+
+// requireFieldsEverywhere refuses a design that has a record both with a new field and without it, in one place.
+// Stored and sent records would then not gain the field, though those that new nodes make have it.
+func (r Route) requireFieldsEverywhere() error {
+	types := map[string]*Type{}
+	for _, role := range r.end.Roles {
+		for _, v := range role.Vars {
+			if v.Durable && r.start.Stores(v.Name) && !r.Makes(v.Name) {
+				types[v.Name] = v.Type
+			}
+		}
+	}
+	for _, link := range r.end.Resources {
+		if link.Expects != nil {
+			types[link.Name] = link.Read
+		}
+	}
+	added := FieldsBetween(r.start, r.end)
+	for _, name := range slices.Sorted(maps.Keys(types)) {
+		if record := added.overlookedIn(types[name]); record != nil {
+			return fmt.Errorf("%s can still hold a record with just the fields %q, so those of the earlier design would not gain a migration's fields; "+
+				"add them wherever the design builds such a record", name, record)
+		}
+	}
+	return nil
+}
+
+// overlookedIn gives the fields of a shape in t that lacks only some of f to be another one there, or nil.
+func (f Fields) overlookedIn(t *Type) (names []string) {
+	if t == nil {
+		return nil
+	}
+	inner := append([]*Type{t.Key, t.Elem}, t.Items...)
+	for _, shape := range t.Shapes {
+		names = names[:0]
+		for _, field := range shape {
+			names, inner = append(names, field.Name), append(inner, field.Type)
+		}
+		for _, other := range t.Shapes {
+			if gained, mayGain := f.lacking(shape, other); mayGain && gained > 0 && len(shape)+gained == len(other) {
+				return names
+			}
+		}
+	}
+	for _, t := range inner {
+		if names := f.overlookedIn(t); names != nil {
+			return names
 		}
 	}
 	return nil

@@ -153,7 +153,9 @@ func TestCodeThatComputesWithTheLevelIsAnEdit(t *testing.T) {
 		})
 	}
 	for _, test := range []struct{ gates, rate, want string }{
-		{"'level'", "level", ""},
+		{"'level'", "1", ""},
+		{"'level'", "level", "step serve changes"},
+		{"'level', 'serve'", "level", ""},
 		{"", "level", "variable level changes"},
 		{"'level'", "Len(NewCommands)", "step serve changes"},
 		{"'level'", "Level", "step serve changes"},
@@ -172,6 +174,7 @@ func TestAnotherRequestForAnOldCommandIsAnEdit(t *testing.T) {
 		{`"deposit", n |-> n]`, `"deposit", n |-> 1]`, "command DEPOSIT of clients changes"},
 		{`n:int(1..1000)`, `n:int`, "command DEPOSIT of clients changes"},
 		{`"deposit", n |-> n]`, `"deposit",n|->n ]`, ""},
+		{`syntax = "EMPTY"`, "syntax = 'EMPTY'\nbare = true", "command EMPTY of clients changes"},
 		{`syntax = "STATE"`, `syntax = "SHOW"`, ""},
 	} {
 		if got := changesOf(editsOf(t, old, versionOf(t, "testdata/till", "", test.from, test.to))); got != test.want {

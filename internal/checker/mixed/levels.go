@@ -1,6 +1,7 @@
 package mixed
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -23,15 +24,16 @@ type heldBack struct {
 	isLone     bool              // its groups always have one node
 	added      []string          // to those lists
 	// isSymbol says of a field that the other version has only its own literals there, wherever it stores or sends it.
-	isSymbol map[string]bool
-	lets     map[*ir.Bound]*ir.Expr
-	reads    map[*ir.Bound]string // the resource that each name is read from
+	isSymbol       symbolFields
+	all, unguarded flow
+	lets           map[*ir.Bound]*ir.Expr
+	reads          map[*ir.Bound]string // the resource that each name is read from
 }
 
 func heldBackIn(side int, versions pair[Version], deployed pair[*nodeCode]) *heldBack {
 	h := &heldBack{
 		code: deployed[side], own: versions[side], other: versions[1-side],
-		isSymbol: map[string]bool{}, lets: map[*ir.Bound]*ir.Expr{}, reads: map[*ir.Bound]string{},
+		isSymbol: symbolFields{}, lets: map[*ir.Bound]*ir.Expr{}, reads: map[*ir.Bound]string{},
 	}
 	h.isLone = h.code.nodes == 1 && h.own.Project.Replicas == ""
 	h.lists, h.added = h.code.levelLists()
@@ -41,12 +43,15 @@ func heldBackIn(side int, versions pair[Version], deployed pair[*nodeCode]) *hel
 		h.added = nil
 	}
 	for _, r := range h.other.Schema.Resources {
-		h.noteFields(r.Read, r.Write)
+		h.isSymbol.note(r.Read, r.Write)
 	}
 	for _, role := range h.other.Schema.Roles {
 		for _, v := range role.Vars {
-			h.noteFields(v.Type)
+			h.isSymbol.note(v.Type)
 		}
+	}
+	if h.added != nil {
+		h.all, h.unguarded = flowOf(h.code.steps, false), flowOf(h.code.steps, true)
 	}
 	for _, step := range h.code.steps {
 		ir.WalkStmts(step.Body, func(s ir.Stmt) {
@@ -81,18 +86,21 @@ func (n *nodeCode) stringOf(e *ir.Expr) (string, bool) {
 	return "", false
 }
 
-func (h *heldBack) noteFields(types ...*schema.Type) {
+// symbolFields says of each field of some types whether it holds only a design's own literals in all of them.
+type symbolFields map[string]bool
+
+func (isSymbol symbolFields) note(types ...*schema.Type) {
 	for _, t := range types {
 		if t == nil {
 			continue
 		}
-		h.noteFields(t.Key, t.Elem)
-		h.noteFields(t.Items...)
+		isSymbol.note(t.Key, t.Elem)
+		isSymbol.note(t.Items...)
 		for _, f := range slices.Concat(t.Shapes...) {
-			was, isMet := h.isSymbol[f.Name]
+			was, isMet := isSymbol[f.Name]
 			is := f.Type.Kind == schema.Symbol || f.Type.Kind == schema.Optional && f.Type.Elem.Kind == schema.Symbol
-			h.isSymbol[f.Name] = is && (was || !isMet)
-			h.noteFields(f.Type)
+			isSymbol[f.Name] = is && (was || !isMet)
+			isSymbol.note(f.Type)
 		}
 	}
 }
@@ -127,7 +135,8 @@ func (h *heldBack) isNewOp(subject, constant *ir.Expr) bool {
 			return true
 		}
 	}
-	return isListed && h.isSymbol[field] && !slices.Contains(h.other.Schema.Symbols, schema.Literal{Text: op})
+	return isListed && h.isSymbol[field] && !slices.Contains(h.other.Schema.Symbols, schema.Literal{Text: op}) &&
+		!textSearch{h.unguarded, h.isSymbol, map[sought]bool{}}.mayBeText(field, record)
 }
 
 // isOff reports whether a condition holds only for commands that are held back.
@@ -139,7 +148,8 @@ func (h *heldBack) isOff(e *ir.Expr) bool {
 		set := e.Args[1]
 		return set.Op == ir.OpSet && len(set.Args) > 0 && len(h.without(e).Args[1].Args) == 0
 	case ir.OpCall:
-		return slices.Contains(h.own.Project.LevelTests, e.Def.Name) && len(e.Args) > 0 && h.isAdded(e.Args[len(e.Args)-1])
+		return slices.Contains(h.own.Project.LevelTests, e.Def.Name) && len(e.Args) > 0 && h.isAdded(e.Args[len(e.Args)-1]) &&
+			!h.all.mayBeLevelless(e.Args[0])
 	case ir.OpAnd:
 		return len(e.Args) > 0 && h.isOff(e.Args[0]) // what comes before the test is evaluated, and may fail
 	case ir.OpOr:
@@ -191,6 +201,17 @@ func (h *heldBack) isOfLevel(d *ir.Def) bool {
 func (h *heldBack) addedFor(user unitName, d *ir.Def) []string {
 	isUser := func(e *ir.Expr) bool { return e.Def != nil && user == unitName{"operator", e.Def.Name} }
 	if len(h.added) == 0 || !h.isOfLevel(d) || ir.Reaches(h.code.history.LevelExpr, isUser) || slices.Contains(h.own.Project.LevelGates, user.name) {
+		return nil
+	}
+	return h.added
+}
+
+// addedThrough gives those that a unit sees if it reads a gate that is a variable. A library's own checks cover its readers,
+// and its machine can read no variable.
+func (h *heldBack) addedThrough(user unitName, v *ir.Var) []string {
+	gates := h.own.Project.LevelGates
+	if len(h.added) == 0 || !slices.Contains(gates, v.Short) || slices.Contains(gates, user.name) || h.own.Project.Sample.Hooks != nil ||
+		!ir.Reaches(cmp.Or(v.Own, v.Init), func(e *ir.Expr) bool { return h.lists[e] }) {
 		return nil
 	}
 	return h.added

@@ -307,7 +307,7 @@ func (t *text) names(e *ir.Expr) (parts []string) {
 	}
 	switch local := slices.Index(t.scope, ir.Name(e.Def)); {
 	case e.Var != nil:
-		return append(parts, t.variable(e.Var))
+		return append(append(parts, t.held.addedThrough(t.name, e.Var)...), t.variable(e.Var))
 	case e.Op == ir.OpExcept:
 		t.bind(e.Bound)
 	case e.Bound != nil:

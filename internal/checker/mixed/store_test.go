@@ -98,6 +98,10 @@ func TestACommandThatWaitsForALevelIsNoEdit(t *testing.T) {
 		"an old one beside it":        {"<<>>", `<<"debit">>`, before(`c.op = "debit" \/ c.op = "del"`), true},
 		"an old one, listed":          {"<<>>", `<<"del">>`, before(`c.op = "del"`), true},
 		"a key with its name":         {"<<>>", `<<"debit">>`, before(`c.key = "debit"`), true},
+		"a row's field":               {"<<>>", `<<"debit">>`, before(`Decode(c.key, [kind: STRING, n: Int]).kind = "debit"`), true},
+		"a row's op":                  {"<<>>", `<<"debit">>`, before(`(LET row == Decode(c.key, [op: STRING, n: Int]) IN row).op = "debit"`), true},
+		"an op that a client spells":  {"<<>>", `<<"debit">>`, before(`[op |-> c.key].op = "debit"`), true},
+		"a state without a level":     {"<<>>", `<<"seven">>`, before(`Since(MachineState(t, t, 0), "seven")`), true},
 		"a test that can fail":        {"<<>>", `<<"debit">>`, before(`c.args[1] = "" /\ c.op = "debit"`), true},
 	} {
 		t.Run(name, func(t *testing.T) {

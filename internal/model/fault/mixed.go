@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -81,6 +82,18 @@ func (m *model) requireSameState() error {
 	return nil
 }
 
+// requireGhostsStay refuses a ghost that becomes a stored variable, unless a migration makes that. The model would keep its value, which no node has.
+func (m *model) requireGhostsStay() error {
+	x := m.mixing
+	for _, old := range x.Design.Vars {
+		now := x.cloner.vars[old]
+		if old.Ghost && now != nil && !now.Ghost && (now.Durable || now.Lazy || x.next.Durable) && !x.Route.Makes(now.Short) {
+			return diag.Errorf(now.Pos, "%s was a ghost, so no node has its value, and it would start anew; give the real variable another name", now.Short)
+		}
+	}
+	return nil
+}
+
 const oldVersion, newVersion = "old", "new"
 
 // RunsOld reports whether a process runs the outgoing version, given the value of Outgoing.Versions.
@@ -135,7 +148,7 @@ func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
 		}
 	}
 	m.pairVariables(own)
-	if err := m.requireSameState(); err != nil {
+	if err := cmp.Or(m.requireGhostsStay(), m.requireSameState()); err != nil {
 		return err
 	}
 	for _, old := range pairs {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"instep/internal/front/ir"
+	"instep/internal/front/lower"
 	"instep/internal/front/value"
 )
 
@@ -102,3 +103,20 @@ func (d *design) own(b *mailbox, p *ir.Process) *ir.Expr {
 func (b *mailbox) readersOn(node int) value.Value {
 	return value.Set(b.keys(func(s slot) bool { return s.owner != nil && s.owner.node == node })...)
 }
+
+// Readers names, for each box that some node reads, that node. What is added to any other box is dropped. The design is used up.
+func Readers(loaded *lower.Loaded, o Options) (readers []Reader) {
+	d := open(loaded, o)
+	d.ruleOut()
+	for _, b := range d.mailboxes() {
+		for _, s := range b.slots {
+			if s.owner != nil {
+				readers = append(readers, Reader{Box: b.nameOf(s), Node: d.nodeName(s.owner.node)})
+			}
+		}
+	}
+	return readers
+}
+
+// Reader is a node that reads one box of a mailbox.
+type Reader struct{ Box, Node string }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"instep/internal/compile/build"
@@ -15,6 +16,8 @@ import (
 // requirePlaces refuses a change that would give a node's data or a port's address to another, or that the cluster has no room for.
 func (f *Folder) requirePlaces(source, target *version) error {
 	if err := keepProcesses(source.Schema, target.Schema); err != nil {
+		return err
+	} else if err := keepInstances(source.Schema, target.Schema); err != nil {
 		return err
 	} else if err := keepHoldings(source, target); err != nil {
 		return err
@@ -54,6 +57,40 @@ func keepProcesses(source, target *schema.Schema) error {
 		}
 	}
 	return nil
+}
+
+// keepInstances requires that the variables of each process of a node stay with its id. They are stored under the process's
+// name, and the instances of a node that is single get their names by the order of their ids.
+func keepInstances(source, target *schema.Schema) error {
+	for index := range min(len(source.Nodes), len(target.Nodes)) {
+		before, after := storingInstances(source, index), storingInstances(target, index)
+		for _, process := range slices.Sorted(maps.Keys(after)) {
+			was, now := before[process], after[process]
+			if was != "" && was != now && (slices.Contains(target.Nodes[index].IDs, was) || slices.Contains(source.Nodes[index].IDs, now)) {
+				return fmt.Errorf("process %s would get the data of %s, since the instances of one node are stored in the order of their ids\n"+
+					"    hint: keep the ids that it has, and give a new one an id that comes after them all", now, was)
+			}
+		}
+	}
+	return nil
+}
+
+// storingInstances gives the id of each process of a node that stores data, but for its courier's.
+func storingInstances(s *schema.Schema, index int) map[string]string {
+	n, ids := s.Nodes[index], map[string]string{}
+	role := s.Roles[n.Role]
+	if role.HasCourier {
+		n.IDs = n.IDs[:len(n.IDs)-1]
+	}
+	if !slices.ContainsFunc(role.Vars, func(v schema.Var) bool { return v.Durable }) {
+		return ids
+	}
+	for _, step := range role.Steps {
+		if ids[step.Process] == "" && len(ids) < len(n.IDs) {
+			ids[step.Process] = n.IDs[len(ids)]
+		}
+	}
+	return ids
 }
 
 // keepHoldings requires that each part of a stored global stays its node's own, unless no other node has

@@ -78,6 +78,24 @@ func TestAChangeKeepsEachThreadOnItsNode(t *testing.T) {
 	}
 }
 
+func TestAChangeKeepsEachInstanceOfASingleNodeWithItsData(t *testing.T) {
+	t.Parallel()
+	tills := func(ids string) *schema.Schema {
+		dir := t.TempDir()
+		noError(t, os.WriteFile(filepath.Join(dir, project.FileName), []byte("durable = true\n[[node]]\nprocesses = ['Till']\nsingle = true\n"), 0o600))
+		noError(t, os.WriteFile(filepath.Join(dir, "tills.tla"), []byte(`---- MODULE tills ----
+EXTENDS Integers
+(* --algorithm tills { process (Till \in {`+ids+`}) variable cash = 0; { pay: cash := cash + 1; } } *)
+====`), 0o600))
+		return must(build.Source(t.Context(), build.Options{Project: must(project.Open(dir)), Unchecked: true})).Schema
+	}
+	old := tills(`"eur", "usd"`)
+	noError(t, keepInstances(old, tills(`"eur", "usd", "zar"`)))
+	noError(t, keepInstances(old, tills(`"eur"`)))
+	requireRefusal(t, keepInstances(old, tills(`"chf", "eur", "usd"`)), `"chf" would get the data of "eur"`)
+	requireRefusal(t, keepInstances(old, tills(`"usd"`)), `"usd" would get the data of "eur"`)
+}
+
 func TestAChangeKeepsEachPartOfAGlobalWithItsNode(t *testing.T) {
 	t.Parallel()
 	shards := func(shardOf, boxOf string) *project.Project {

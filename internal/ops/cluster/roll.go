@@ -104,6 +104,12 @@ func (r *roller) run(ctx context.Context) error {
 	if err := r.drive(ctx); err != nil {
 		return err
 	}
+	hosts := r.HostIDs()
+	if err := r.FollowMoves(ctx); err != nil {
+		return r.unfinished(err.Error())
+	} else if slices.ContainsFunc(r.HostIDs(), func(host int) bool { return !slices.Contains(hosts, host) }) {
+		return r.unfinished("a machine has joined meanwhile")
+	}
 	return r.finish(ctx)
 }
 
@@ -133,11 +139,31 @@ func (r *roller) unfinished(why string) error {
 func (r *roller) awaitLatecomers(ctx context.Context) *Status {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
+	r.recallStragglers(ctx)
 	s, _ := r.await(ctx, func(s *Status) (bool, error) { // the caller judges the status
 		return s.holderOf(deploy.DesignKey, r.source.hash()) < 0 || r.requireKnownVersions(s) == nil, nil
 	})
 	r.advanced = time.Now()
 	return s
+}
+
+// recallStragglers leaves word of the cluster's design if a few machines run an earlier one. Release 0.5.0 could overlook those that had joined.
+func (r *roller) recallStragglers(ctx context.Context) {
+	if from, _ := r.versions().UnderWay(); from != "" || r.Local() {
+		return
+	}
+	var others []int
+	someAreBehind := false
+	s := r.Status(ctx)
+	for _, host := range r.HostIDs() {
+		if report := s.placed(host); report == nil || report.Design != r.source.hash() {
+			others = append(others, host)
+			someAreBehind = someAreBehind || report != nil && !r.hasTarget(s, host) && r.versions().Has(report.Design)
+		}
+	}
+	if someAreBehind && r.absence(others) != nil {
+		_ = r.leaveFirstWord(ctx, map[string]string{deploy.DesignKey: r.source.hash()}, []string{deploy.DesignKey}) // or they are refused
+	}
 }
 
 // requireKnownVersions refuses to work from a copy of the folder that has missed an upgrade.
