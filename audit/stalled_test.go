@@ -81,7 +81,7 @@ func TestAPayeeThatIsDown(t *testing.T) {
 // The last release has no place for transfers, so a reversal to it is refused part way. The upgrade that undoes that ends each transfer, once.
 func TestTransfersThroughAReversal(t *testing.T) {
 	onlyLong(t)
-	tool, oldDesign := oldRelease(t)
+	tool, oldDesign := oldRelease(t, fourthRelease)
 	r := newTrial(planWithTool(t, tool, 5, oldDesign, true))
 	r.tool = binary
 	r.mustUpgrade(design)

@@ -14,13 +14,13 @@ import (
 	"time"
 )
 
-var upgrade = flag.Bool("upgrade", false, "run the upgrades from the last release without -long")
+var upgrade = flag.Bool("upgrade", false, "run the upgrades from earlier releases without -long")
 
-// lastRelease has the source of the last release's tool and designs, since a checkout need not have git's history.
-const lastRelease = "testdata/instep-271c1f22.tar.gz"
+// These have the sources of a release's tool and designs, since a checkout need not have git's history.
+const lastRelease, fourthRelease = "testdata/instep-77c29e51.tar.gz", "testdata/instep-271c1f22.tar.gz"
 
-// oldRelease gives the tool and the store that the environment names, or else builds the last release.
-func oldRelease(t *testing.T) (tool, store string) {
+// oldRelease gives the tool and the store that the environment names, or else builds those of an archive.
+func oldRelease(t *testing.T, archive string) (tool, store string) {
 	if !*upgrade && *long == 0 {
 		t.Skip("needs -upgrade or -long")
 	}
@@ -33,7 +33,7 @@ func oldRelease(t *testing.T) (tool, store string) {
 	dir := t.TempDir()
 	tool = filepath.Join(dir, "instep")
 	for _, cmd := range []*exec.Cmd{
-		exec.Command("tar", "-xzf", lastRelease, "-C", dir),
+		exec.Command("tar", "-xzf", archive, "-C", dir),
 		exec.Command("go", "build", "-C", dir, "-trimpath", "-buildvcs=false", "-ldflags=-s", "-o", tool, "./cmd/instep"),
 	} {
 		if out, err := cmd.CombinedOutput(); err != nil {
@@ -45,7 +45,7 @@ func oldRelease(t *testing.T) (tool, store string) {
 
 // A cluster that an earlier release made opens whole under today's tool and design, however it ended.
 func TestUpgrade(t *testing.T) {
-	tool, oldDesign := oldRelease(t)
+	tool, oldDesign := oldRelease(t, fourthRelease)
 	for _, v := range []struct{ layout, retain string }{{"node", "8"}, {"node", "2048"}, {"host", "8"}, {"host", "2048"}} {
 		for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "stopped": syscall.SIGTERM} {
 			t.Run(v.layout+", "+v.retain+" MiB, "+name, func(t *testing.T) {
@@ -87,9 +87,34 @@ func TestUpgrade(t *testing.T) {
 	}
 }
 
-// A loaded cluster of the last release gets today's host by host. No request fails, and the recording of both passes.
+// A cluster of the last release gets today's host by host, goes back, and gets it again. Meanwhile clients use transfers,
+// ids and expiry, half of them through that release's proxy. Every answer is right, and the recording shows that the replicas agree.
 func TestRollingFromLastRelease(t *testing.T) {
-	tool, oldDesign := oldRelease(t)
+	tool, oldDesign := oldRelease(t, lastRelease)
+	c := planWithTool(t, tool, 5, oldDesign, true)
+	oldProxy := c.startProxy()
+	r := loaded(c)
+	b := r.openBank(true, oldProxy.addr, 20*time.Millisecond)
+	m := r.openMarket(8, 40*time.Millisecond)
+	r.load.start(20 * time.Millisecond)
+	for _, target := range []string{design, "--reverse", design} {
+		r.mustUpgrade(target)
+		r.inflicted++
+	}
+	r.load.stop()
+	r.noMessageUnreadable()
+	r.load.polite = false
+	r.inflictAll(kills, 1) // Other replicas then answer.
+	b.settle()
+	m.settle()
+	r.conclude()
+	r.mustVerify(passes, "--lost=-1", "--replay")
+	r.allBootsIntact()
+}
+
+// A loaded cluster of 0.4.0 gets today's release host by host. No request fails, and the recording of both passes.
+func TestRollingFromFourthRelease(t *testing.T) {
+	tool, oldDesign := oldRelease(t, fourthRelease)
 	t.Run("one machine", func(t *testing.T) {
 		r := loaded(recipe{tool: tool, design: oldDesign, layout: "host", groups: 3, direct: true}.create(t))
 		t.Cleanup(func() { // The upgrade starts a checker, which writes in the folder.
@@ -113,7 +138,7 @@ func TestRollingFromLastRelease(t *testing.T) {
 		if out, err := r.instep("set", "strict_writes=true"); err != nil {
 			t.Fatalf("set: %v: %s", err, out)
 		}
-		// The hosts now write a format that the last release cannot read, so the way back is to its design on this runtime.
+		// The hosts now write a format that 0.4.0 cannot read, so the way back is to its design on this runtime.
 		if out, err := r.instep("upgrade", "--reverse", "--unchecked"); err != nil {
 			t.Fatalf("the reversal gave %v: %s", err, out)
 		}
@@ -164,7 +189,7 @@ func TestRollingFromLastRelease(t *testing.T) {
 	})
 }
 
-// loaded fills a cluster of the last release, and hands it to today's tool.
+// loaded fills a cluster of an earlier release, and hands it to today's tool.
 func loaded(c *cluster) *trial {
 	r := newTrial(c)
 	r.load.polite = true
