@@ -17,6 +17,7 @@ import (
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
 	"instep/runtime/node"
+	"instep/runtime/schema"
 )
 
 // This file is a host's part in joins and moves. Package handover has the steps of a move.
@@ -39,8 +40,14 @@ func (s *server) mobility(ctx context.Context, _ bool) (admin.Mobility, error) {
 	if from, _ := (versions.Folder{Cluster: s.machine.Cluster}).UnderWay(); from != "" {
 		return admin.Mobility{}, errors.New("an upgrade is under way; first run it to its end")
 	}
-	m := admin.Mobility{Rebuilds: !slices.ContainsFunc(s.config.Design.Roles, func(r node.Role) bool { return !r.ReadsBoot })}
+	d := s.config.Design
+	m := admin.Mobility{Rebuilds: !slices.ContainsFunc(d.Roles, func(r node.Role) bool { return !r.ReadsBoot }) && !slices.ContainsFunc(d.Schema.Roles, stopsIfBlank)}
 	return m, s.machine.RequireMovesKnown(ctx, s.machine.Hosts[s.config.Host].Machine)
+}
+
+// stopsIfBlank reports whether a role is of durable plain processes. They read Boot only to stop for good on an empty disk, and show that.
+func stopsIfBlank(r schema.Role) bool {
+	return slices.ContainsFunc(r.Vars, func(v schema.Var) bool { return v.Name == "diskLost" && v.Process == "" })
 }
 
 // welcome answers a machine that has a token.

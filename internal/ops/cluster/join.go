@@ -52,10 +52,17 @@ func (f *Folder) Invite(ctx context.Context, valid time.Duration) (*Invitation, 
 // Join makes dir the folder of a machine, which is a spare in the cluster that has a host at an address.
 // If the folder is that already, it asks nobody, and needs no valid token.
 func Join(ctx context.Context, address, token, dir string, m deploy.Machine) (*Folder, error) {
-	if !exists(filepath.Join(dir, deploy.FileName)) {
-		if err := fill(ctx, address, token, dir, m); err != nil {
+	var held *Folder // what the folder has from before
+	if exists(filepath.Join(dir, deploy.FileName)) {
+		var err error
+		if held, err = Open(dir); err != nil {
 			return nil, err
+		} else if joined, _ := held.Join(m); joined == held.Cluster { // any refusal is for the token's cluster to make
+			return held, nil
 		}
+	}
+	if err := fill(ctx, address, token, dir, m, held); err != nil {
+		return nil, err
 	}
 	f, err := Open(dir)
 	if err != nil {
@@ -94,8 +101,9 @@ func joinHere(c *deploy.Cluster, m deploy.Machine) (*deploy.Cluster, error) {
 	return joined, nil
 }
 
-// fill gives a folder a cluster's programs, and then its cluster file.
-func fill(ctx context.Context, address, text, dir string, m deploy.Machine) error {
+// fill gives a folder a cluster's programs, and then its cluster file. Those of an earlier try may be outdated by now.
+// held is the folder, if that has a cluster file.
+func fill(ctx context.Context, address, text, dir string, m deploy.Machine, held *Folder) error {
 	token, err := deploy.ParseToken(text)
 	if err != nil {
 		return err
@@ -112,7 +120,12 @@ func fill(ctx context.Context, address, text, dir string, m deploy.Machine) erro
 	}
 	// A join that was interrupted has left its lock's file.
 	entries, _ := os.ReadDir(dir) // the lock makes a folder that is missing
-	if !exists(filepath.Join(dir, "run", "join")) && slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
+	switch {
+	case held != nil && held.ID != c.ID:
+		return fmt.Errorf("%s holds another cluster than the token's; give an empty folder", dir)
+	case held != nil && slices.ContainsFunc(held.Hosts, func(h deploy.Host) bool { return held.WasStarted(h.ID) }):
+		return fmt.Errorf("another machine of the cluster has run in %s; give an empty folder", dir)
+	case held == nil && !exists(filepath.Join(dir, "run", "join")) && slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }):
 		return fmt.Errorf("%s is not empty, and holds no cluster", dir)
 	}
 	lock, err := machine.Lock(dir, "join")

@@ -166,9 +166,12 @@ func (r *Replacement) judge(f *Folder, staying []int, failed map[int]error) {
 		old := 0
 		var silent []int
 		for _, n := range f.Group(group) {
-			if !slices.Contains(staying, n.Host) {
+			holders := f.Holders(n)
+			// A silent host from which the node is being moved may not have heard of that either.
+			if slices.ContainsFunc(holders, func(h int) bool { return !slices.Contains(staying, h) || h != n.Host && failed[h] != nil }) {
 				old++
-			} else if failed[n.Host] != nil {
+			}
+			if slices.Contains(staying, n.Host) && failed[n.Host] != nil {
 				silent = append(silent, n.Host)
 			}
 		}
@@ -217,10 +220,14 @@ func (f *Folder) refuseUncertified(planned *deploy.Cluster) error {
 func (f *Folder) refuseLiveMajority(ctx context.Context, leaving []int) error {
 	var doubtful []int
 	for group := range f.Groups {
-		hosts := slices.DeleteFunc(slices.Clone(leaving), func(h int) bool {
-			return !slices.ContainsFunc(f.Group(group), func(n deploy.Node) bool { return n.Host == h })
-		})
-		if len(hosts) > f.Replicas/2 {
+		var hosts []int
+		nodes := 0
+		for _, n := range f.Group(group) {
+			if held := slices.DeleteFunc(f.Holders(n), func(h int) bool { return !slices.Contains(leaving, h) }); len(held) > 0 {
+				hosts, nodes = append(hosts, held...), nodes+1
+			}
+		}
+		if nodes > f.Replicas/2 {
 			doubtful = append(doubtful, hosts...)
 		}
 	}

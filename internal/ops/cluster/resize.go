@@ -74,7 +74,9 @@ func (f *Folder) resizeLocked(ctx context.Context, o ResizeOptions) (_ *Resized,
 	if err := r.plan(ctx); err != nil {
 		return nil, err
 	}
-	result := &Resized{Result: "ok", Moved: r.describe()}
+	r.describe()
+	before := r.Table
+	result := &Resized{Result: "ok"}
 	result.Forgotten = r.machinesOf(slices.Sorted(maps.Keys(r.dead)))
 	r.spread(ctx)
 	// No machine is forgotten while another command has moves under way.
@@ -85,6 +87,15 @@ func (f *Folder) resizeLocked(ctx context.Context, o ResizeOptions) (_ *Resized,
 			}
 		}
 		err = r.reassignChecks(ctx, result.Forgotten)
+	}
+	if i := slices.IndexFunc(r.Removed, func(name string) bool { return len(r.NodesOf(name)) > 0 }); i >= 0 && err == nil {
+		return nil, &Unfinished{fmt.Sprintf("The resize is not finished: another command has changed its plan, and %s still holds %s.\nRun the same command again.",
+			r.Removed[i], diag.Count(len(r.NodesOf(r.Removed[i])), "node"))}
+	}
+	for id, n := range before.Nodes {
+		if n.Host != r.Nodes[id].Host || before.Hosts[n.Host].IsPending() {
+			result.Moved++
+		}
 	}
 	result.Spares = slices.DeleteFunc(slices.Concat(r.Added, r.Removed), func(name string) bool { return len(r.HostsOf(name)) == 0 || len(r.NodesOf(name)) > 0 })
 	return result, err
@@ -210,8 +221,8 @@ func certifyGoals(c *deploy.Cluster) error {
 	return nil
 }
 
-// describe prints the moves that are left, and gives the number of their nodes.
-func (r *resize) describe() (moving int) {
+// describe prints the moves that are left.
+func (r *resize) describe() {
 	routes := map[[2]string]int{}
 	for _, n := range r.Nodes {
 		if h := r.Hosts[n.Host]; n.Goal != "" {
@@ -222,9 +233,7 @@ func (r *resize) describe() (moving int) {
 	}
 	for _, route := range slices.SortedFunc(maps.Keys(routes), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		r.Progress("plan: %s from %s to %s", diag.Count(routes[route], "node"), route[0], route[1])
-		moving += routes[route]
 	}
-	return moving
 }
 
 // round takes the resize one step on.

@@ -74,13 +74,13 @@ func (c *Cluster) Fork(parents []int, stage placement.Stage) (*Cluster, error) {
 			}
 			nodes := slices.DeleteFunc(c.NodesOn(first.Host), func(n Node) bool { return n.Goal != first.Goal })
 			// No port is used again, so a client that comes late finds nobody, and not another group's node.
-			port := 0
+			goal, port := c.machineOf(c.Hosts[c.HostsOf(first.Goal)[0]]), 0
 			for _, h := range r.Hosts {
-				if h.Machine == first.Goal {
+				if c.machineOf(h).Address == goal.Address {
 					port = max(port, c.lastPort(h)+1)
 				}
 			}
-			c.addHost(r, c.machineOf(c.Hosts[c.HostsOf(first.Goal)[0]]), port, Host{IsFork: true, Parent: first.Host, Stage: stage}, nodes)
+			c.addHost(r, goal, port, Host{IsFork: true, Parent: first.Host, Stage: stage}, nodes)
 		}
 	})
 }

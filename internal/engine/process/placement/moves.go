@@ -37,6 +37,16 @@ func (t *Table) Heirs(host int) []int {
 	return t.hostsWhere(func(h Host) bool { return h.Stage == Arriving && h.Parent == host })
 }
 
+// Holders lists the hosts that may have a node's latest data, or still run it: its own, and each that a move which is
+// not known to be over has taken it from.
+func (t *Table) Holders(n Node) []int {
+	hosts := []int{n.Host}
+	for h := t.Hosts[n.Host]; h.IsPending(); h = t.Hosts[h.Parent] {
+		hosts = append(hosts, h.Parent)
+	}
+	return hosts
+}
+
 func (t *Table) hostsWhere(holds func(Host) bool) (ids []int) {
 	for _, h := range t.Hosts {
 		if holds(h) {
