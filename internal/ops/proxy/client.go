@@ -219,7 +219,7 @@ func (c *client) advance() {
 		}
 		c.forwarded = max(c.forwarded-1, 0)
 	}
-	for c.forwarded < len(c.owed) && (c.owed[c.forwarded].isDone || c.forward(c.owed[c.forwarded])) {
+	for c.forwarded < len(c.owed) && c.forward(c.owed[c.forwarded]) {
 		c.forwarded++
 	}
 	switch {
@@ -236,6 +236,9 @@ func (c *client) advance() {
 // forward puts a request in a lane, unless it must wait. Only requests of one lane keep their
 // order, so a client changes to lanes of another weight only when it has no request in any.
 func (c *client) forward(q *request) (left bool) {
+	if q.isDone || q.lane != nil {
+		return true
+	}
 	p := c.proxy
 	cost := int(q.size) + c.replySize
 	if q.effect == reads {

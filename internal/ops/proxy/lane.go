@@ -136,6 +136,8 @@ func (l *lane) tick() {
 	}
 	if k := l.link; k != nil && k.isDead() {
 		k.Closed(nil)
+	} else if k.isOpen() && k.isClogged() {
+		l.unclog()
 	} else if l.isStalled() {
 		l.group.hunt(l)
 	}

@@ -26,6 +26,7 @@ type link struct {
 	greeting *script       // nil once it has been answered
 	flight   queue         // the requests that the node has not answered
 	bytes    int           // of those
+	hog      *client       // see noteSize
 	heard    time.Duration // when it last answered, or began to be owed an answer
 
 	opening    string        // the name in a SESSION.OPEN that has no reply
@@ -128,7 +129,7 @@ func (k *link) endsWith(reply []byte) bool {
 		l.drop(wereRefused)
 	case isError(reply, "CLUSTERDOWN "):
 		l.group.passOver(k.addr)
-		l.drop(wereRefused)
+		l.drop(func(*request) bool { return q.isKeyless }) // a host of release 0.5.0 may have relayed that, and run the rest
 	case q.number != 0 && endsSession(q, reply):
 		l.forget()
 		l.drop(haveNoSession)
@@ -154,6 +155,7 @@ func (k *link) take(reply []byte) {
 	q := k.flight.pop()
 	k.bytes -= int(q.size)
 	q.inFlight = false
+	k.noteSize(q, len(reply))
 	l.progress()
 	if q.client == nil {
 		l.takeOwn(q, reply)

@@ -8,7 +8,6 @@ import (
 
 	"instep/gateway/redis"
 	"instep/gateway/respio"
-	"instep/internal/selftest/known"
 )
 
 const unknown = "-" + respio.ErrOutcome
@@ -444,6 +443,7 @@ func TestUnexpectedlyLargeRepliesTimeOutNoOtherClient(t *testing.T) {
 	other := w.warm()
 	reader := w.connect(strings.Repeat("get b\n", lightWindow)) // so that small replies are expected
 	w.pass(timeout)
+	reader.out = nil
 	w.paused[0] = true
 	reader.send("add b 2\n" + strings.Repeat("get f\n", lightWindow-1))
 	other.send("add b 1\n")
@@ -454,11 +454,10 @@ func TestUnexpectedlyLargeRepliesTimeOutNoOtherClient(t *testing.T) {
 		}
 		w.pass(tickEvery)
 	}
-	var wrong error
-	if string(other.out) != "+OK\r\n" {
-		wrong = fmt.Errorf("another client's write got %q", other.out)
-	}
-	known.Issue(t, "large-reads-time-out-the-proxys-other-clients", wrong)
+	w.paused[0] = false
+	w.expect(other, "+OK")
+	w.expect(reader, append([]string{"+OK"}, slices.Repeat([]string{bulk(w.stores[0].values["f"])}, lightWindow-1)...)...)
+	w.expect(w.connect("get b\n"), bulk("021"))
 }
 
 func TestATransferThatWaitsHoldsUpNoOtherClient(t *testing.T) {
