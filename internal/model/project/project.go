@@ -142,7 +142,7 @@ func (p *Project) readSettings() error {
 			return diag.Errorf(diag.Pos{File: name}, "resource.%s: %s", resource, problem)
 		}
 	}
-	return nil
+	return p.refuseOpenedPorts()
 }
 
 // FindRoot takes the module that the settings name, a library's own sample, the only module, or the only one with a .cfg file.
