@@ -207,6 +207,7 @@ func (f *finder) findBranches() {
 	compiled.Rewriter{
 		Enter: enter,
 		Stmt:  f.findBatch,
+		Expr:  f.findFallback,
 		Constant: func(e *ir.Expr) {
 			for _, b := range constantArms(f.design, e) {
 				enter(b, false)

@@ -83,6 +83,7 @@ func (w *ways) findMissed() {
 		},
 		Expr: func(e *ir.Expr) *ir.Expr {
 			w.isCompiled[e] = true
+			w.requireFallback(e)
 			return e
 		},
 		Constant: w.requireConstant,

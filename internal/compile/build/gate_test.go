@@ -48,6 +48,16 @@ NoFault == FaultsSoFar = 0
 	"instep.toml": "root = 'm.tla'\n[constants]\nSize = '5'\n",
 }
 
+func TestAFallbackNeedsAWaiverUnlessItIsConstant(t *testing.T) {
+	t.Parallel()
+	for fallback, isHole := range map[string]bool{"last": true, "0": false} {
+		_, err := Source(t.Context(), Options{Project: variant(t, "last + Stride", "TryOr(last + Stride, "+fallback+")")})
+		if (err != nil) != isHole || isHole && !strings.Contains(err.Error(), "take: the fallback of TryOr") {
+			t.Errorf("with %s, the error is %v", fallback, err)
+		}
+	}
+}
+
 // variant writes the covered design, with each of the pairs of texts replaced.
 func variant(t *testing.T, pairs ...string) *project.Project {
 	t.Helper()

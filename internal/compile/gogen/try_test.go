@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -64,11 +65,39 @@ func TestErrorsAreContained(t *testing.T) {
 		{`f := [x :> 0 @@ f EXCEPT ![x] = 1 \div @]`, `DOMAIN f = {5, 6} /\ failed`},
 		{`q := [q EXCEPT ![x + 1] = @ \div x]`, `q = <<1>> /\ failed`},
 		{`if (x \in {0, f[x]}) { x := 1; }`, `x = 0 /\ failed`},
-		{`x := 1 || q := <<f[x]>>`, `q = <<1>> /\ failed`},
+		{`x := 1 || q := <<f[x]>>`, `x = 0 /\ q = <<1>> /\ failed`},
+		{`f[5] := @ - 1 || f[6] := @ + 9223372036854775807`, `f[5] = 1 /\ failed`},
+		{`f[5] := 0 || f[x] := 1`, `f[5] = 1 /\ failed`},
+		{`with (c \in (x + 1)..1000000000000) { x := c; }`, `x > 0 /\ ~failed`},
+		{`with (all = 1..1000000000, c \in all) { x := c; }`, `x > 0 /\ ~failed`},
+		{`with (c \in 1..f[x]) { x := c; }`, `x = 0 /\ failed`},
+		{`with (c \in {1, f[x]}) { x := c; }`, `x = 0 /\ failed`},
+		{`with (c \in IF x = 0 THEN NULL ELSE {x}) { x := c; }`, `x = 0 /\ failed`},
+		{`with (c \in {f[x]}) { x := c; }`, `x = 0 /\ failed`},
 	} {
 		archetypes = append(archetypes, `() variables x = 0, failed = TRUE, q = Append(<<>>, 1), f = (5 :> 1) @@ (6 :> 2); `+
 			`{ l: if (x = 0) { Try(failed); `+c[0]+`; }; assert `+c[1]+`; }`)
 	}
+	compileAndRun(t, module(edgeDefinitions, "", "", archetypes...), nullSettings).agree(t)
+}
+
+// The variables q and v hold values of every kind in turn, so only a run tells whether a statement can use one.
+func TestAValueOfTheWrongKindIsContained(t *testing.T) {
+	t.Parallel()
+	var archetypes []string
+	for statement, fitting := range map[string]string{
+		`q := Append(q, 1)`: `<<1>>`, `q := q \o v`: `<<1>>`, `q := q \cup v`: `{1}`, `q := q \ v`: `{1}`, `q := Tail(q)`: `<<1>>`,
+		`q := (2 :> 1) @@ q`: `5 :> 1`, `q := v @@ q`: `5 :> 1`, `q := q @@ v`: `5 :> 1`, `q := Remove(q, 5)`: `5 :> 1`,
+		`q := RemoveAll(q, {5})`: `5 :> 1`, `q := LogAppend(q, 1)`: `NewLog(0)`,
+		`if (q) { v := q; }`: `TRUE`, `await q`: `TRUE`, `for (n \in v..q) { v := n; }`: `1`,
+	} {
+		for _, values := range []string{fitting + `, NULL`, fitting + `, NULL, 1, "a", <<1>>, {1}, 5 :> 1`} {
+			archetypes = append(archetypes, `() variables all = <<`+values+`>>, i = 0, q = NULL, v = NULL, failed = FALSE; `+
+				`{ l: while (i < Len(all) * Len(all)) { q := all[1 + (i % Len(all))]; v := all[1 + (i \div Len(all))]; `+
+				`m: if (i >= 0) { Try(failed); `+statement+`; }; assert i > 1 \/ failed = (i = 1); i := i + 1; } }`)
+		}
+	}
+	slices.Sort(archetypes)
 	compileAndRun(t, module(edgeDefinitions, "", "", archetypes...), nullSettings).agree(t)
 }
 

@@ -45,6 +45,8 @@ type If struct {
 	At
 	Cond       *Expr
 	Then, Else []Stmt
+	// Observes says that it is the test which Try has put before a statement that OnlyObserves. It is left out with that one.
+	Observes bool
 }
 
 // Either runs any one branch.

@@ -129,7 +129,7 @@ func OnlyObserves(s Stmt) bool {
 	case *Assign:
 		return s.Var.Ghost
 	case *If:
-		return !slices.ContainsFunc(slices.Concat(s.Then, s.Else), func(s Stmt) bool { return !OnlyObserves(s) })
+		return s.Observes || !slices.ContainsFunc(slices.Concat(s.Then, s.Else), func(s Stmt) bool { return !OnlyObserves(s) })
 	}
 	return false
 }

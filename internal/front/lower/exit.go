@@ -33,7 +33,7 @@ func (b *stepBuilder) beginEarlyExit(n *node, rest []*node) (exit earlyExit, ok 
 }
 
 // exitUnless gives a test that sets the flag if a condition is false.
-func (b *stepBuilder) exitUnless(exit earlyExit, at ir.At, cond *ir.Expr) ir.Stmt {
+func (b *stepBuilder) exitUnless(exit earlyExit, at ir.At, cond *ir.Expr) *ir.If {
 	set := b.collect(func() { b.assign(exit.flag, at.Pos, boolean(at.Pos, true)) })
 	*set[0].Origin() = at
 	test := &ir.If{At: at, Cond: op(ir.OpNot, at.Pos, cond), Then: set}

@@ -68,6 +68,9 @@ type Loaded struct {
 	l      *lowerer
 }
 
+// Vets reports whether the design was lowered with Options.Vet.
+func (d *Loaded) Vets() bool { return d.l.opts.Vet }
+
 // Open is Load for a caller that has more expressions to lower.
 func Open(opts Options) (*Loaded, error) {
 	l := &lowerer{

@@ -44,12 +44,16 @@ func (b *stepBuilder) assignAll(n *node) {
 		c.value = b.pin(c.value, c.Short, earlier)
 		earlier[c.Var] = true
 	}
+	first := len(b.out)
 	for _, c := range clauses {
 		if c.ref != nil {
 			b.writeReference(c.ref, c.pos, c.path, c.value)
 		} else {
 			b.assign(c.place, c.pos, c.value)
 		}
+	}
+	for i := first + 1; i < len(b.out) && len(clauses) > 1; i++ {
+		b.continues[b.out[i]] = true
 	}
 }
 

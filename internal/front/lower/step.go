@@ -26,6 +26,8 @@ type stepBuilder struct {
 	sources   map[*ir.Bound]*ir.Expr // what each name of a Let, a Choose or a For was taken from
 	snapshots []ir.Stmt
 	old       map[*ir.Var]*ir.Bound
+	// continues has the statements of each `||` but its first.
+	continues map[ir.Stmt]bool
 }
 
 // context is what changes between a step's own text and that of a mapping macro.
@@ -55,7 +57,7 @@ func (c *code) label(name string) string {
 
 // lowerSteps builds p's steps, and those of a procedure that nothing calls if one is given.
 func (a *algorithm) lowerSteps(p *process, unused *procedure) {
-	b := &stepBuilder{l: a.l, a: a, p: p, sources: map[*ir.Bound]*ir.Expr{}}
+	b := &stepBuilder{l: a.l, a: a, p: p, sources: map[*ir.Bound]*ir.Expr{}, continues: map[ir.Stmt]bool{}}
 	b.codes = []*code{{unit: &p.unit, locals: p.locals}}
 	if unused != nil {
 		c := b.codeFor(unused, nil)

@@ -43,18 +43,23 @@ func (b *stepBuilder) try(n *node, rest []*node, after string) {
 	b.jump(n.Pos, after)
 }
 
-// tested puts a test before each statement of body that may fail.
+// tested puts a test before each statement of body that may fail. That of `a := x || b := y` comes before all of it.
 func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.Stmt) {
-	for _, s := range body {
+	isTested := map[ir.Stmt]bool{}
+	for i, s := range body {
 		var tests []*ir.Expr
-		for _, e := range mayFail(s) {
-			if e != nil && e.Op != ir.OpBool && !b.readsGhost(e) {
-				tests = append(tests, defined(e))
+		for _, part := range b.testedTogether(body[i:]) {
+			for _, e := range mayFail(part) {
+				if !isTested[part] && e != nil && e.Op != ir.OpBool && !b.readsGhost(e) {
+					tests = append(tests, defined(e))
+				}
 			}
+			isTested[part] = true
 		}
 		if tests != nil {
-			at := ir.At{Pos: n.Pos, Macro: s.Origin().Macro}
-			out = append(out, b.exitUnless(exit, at, junction(ir.OpAnd, n.Pos, tests...)))
+			test := b.exitUnless(exit, ir.At{Pos: n.Pos, Macro: s.Origin().Macro}, junction(ir.OpAnd, n.Pos, tests...))
+			test.Observes = !slices.ContainsFunc(b.testedTogether(body[i:]), func(s ir.Stmt) bool { return !ir.OnlyObserves(s) })
+			out = append(out, test)
 		}
 		for _, list := range ir.Blocks(s) {
 			*list = b.tested(n, exit, *list)
@@ -64,6 +69,23 @@ func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.
 	return out
 }
 
+// testedTogether gives the first of some statements, and the later parts of its `||` whose tests do not depend on the earlier ones.
+func (b *stepBuilder) testedTogether(body []ir.Stmt) []ir.Stmt {
+	parts := body[:1:1]
+	for i := 1; i < len(body) && b.continues[body[i]]; i++ {
+		later, isAssignment := body[i].(*ir.Assign)
+		if _, binds := body[i-1].(*ir.Let); binds {
+			break
+		} else if !isAssignment || !slices.ContainsFunc(body[:i], func(s ir.Stmt) bool {
+			earlier, ok := s.(*ir.Assign)
+			return ok && earlier.Var == later.Var && len(earlier.Path) < len(later.Path)
+		}) {
+			parts = append(parts, body[i])
+		}
+	}
+	return parts
+}
+
 // mayFail lists expressions that all have values only if a node can run s itself. Some may be nil.
 func mayFail(s ir.Stmt) []*ir.Expr {
 	switch s := s.(type) {
@@ -71,6 +93,14 @@ func mayFail(s ir.Stmt) []*ir.Expr {
 		return nil // its value is computed where it is used
 	case *ir.Assert:
 		return []*ir.Expr{op(ir.OpAssert, s.Pos, s.Cond, str(s.Pos, "assertion failed"))}
+	case *ir.If:
+		return []*ir.Expr{asCondition(s.Cond)}
+	case *ir.Await:
+		return []*ir.Expr{asCondition(s.Cond)}
+	case *ir.For:
+		return []*ir.Expr{op(ir.OpLe, s.Pos, s.From, s.To)}
+	case *ir.Choose:
+		return []*ir.Expr{asSet(s.Set)}
 	case *ir.Assign:
 		if s.Var.Ghost {
 			return nil
@@ -80,21 +110,63 @@ func mayFail(s ir.Stmt) []*ir.Expr {
 			target.Op = ir.OpOwn
 		}
 		target = index(target, s.Path...)
-		parts := slices.Clip(s.Args)
-		switch s.Edit {
-		case ir.EditTail, ir.EditSubSeq, ir.EditLogTruncate, ir.EditLogDrop:
-			parts = []*ir.Expr{s.Value}
-		case ir.EditSet:
-			if operands, isChain := updateOperands(s.Value, target); isChain {
-				parts = operands
-			}
-		}
+		parts := editMayFail(s, target)
 		if len(s.Path) == 0 {
 			return parts
 		}
 		return append(parts, target)
 	}
 	return ir.Operands(s)
+}
+
+// Each of these has a value just if e has one of that kind. None goes through a variable's value, or builds a range.
+func asCondition(e *ir.Expr) *ir.Expr {
+	if e.Op == ir.OpBool {
+		return e
+	}
+	return op(ir.OpNot, e.Pos, e)
+}
+
+func asSet(e *ir.Expr) *ir.Expr {
+	switch spelt(e).Op {
+	case ir.OpNat, ir.OpInts, ir.OpStrings, ir.OpSeqSet, ir.OpSet, ir.OpFilter, ir.OpMap, ir.OpUnion, ir.OpMinus, ir.OpRecordSet, ir.OpProduct:
+		return e // which may be infinite
+	}
+	return op(ir.OpCardinality, e.Pos, e)
+}
+
+func asSequence(e *ir.Expr) *ir.Expr { return op(ir.OpLen, e.Pos, e) }
+func asFunction(e *ir.Expr) *ir.Expr { return asSet(op(ir.OpDomain, e.Pos, e)) }
+
+// editMayFail is mayFail for the change that s makes to its target. It does not compute the new value of one that may be large.
+func editMayFail(s *ir.Assign, target *ir.Expr) []*ir.Expr {
+	operands := slices.Clip(s.Args)
+	operator, _ := s.Edit.Operator()
+	switch s.Edit {
+	case ir.EditSet:
+		if parts, isChain := updateOperands(s.Value, target); isChain && len(parts) > 0 {
+			return append(parts, asFunction(target))
+		}
+		return operands
+	case ir.EditCopy:
+		return operands
+	case ir.EditPut, ir.EditRemove:
+		return append(operands, asFunction(target))
+	case ir.EditMerge:
+		return append(operands, asFunction(target), asFunction(operands[0]))
+	case ir.EditRemoveAll:
+		return append(operands, asFunction(target), asSet(operands[0]))
+	case ir.EditUnion, ir.EditMinus:
+		return append(operands, asSet(target), asSet(operands[0]))
+	case ir.EditAppend, ir.EditConcat:
+		none := op(ir.OpSubSeq, s.Pos, target, &ir.Expr{Op: ir.OpInt, Pos: s.Pos, Int: 1}, op(ir.OpInt, s.Pos))
+		return []*ir.Expr{asSequence(target), op(operator, s.Pos, none, operands[0])}
+	case ir.EditLogAppend:
+		return append(operands, op(ir.OpLogLast, s.Pos, target))
+	case ir.EditLogConcat:
+		return append(operands, op(ir.OpLogLast, s.Pos, target), asSequence(operands[0]))
+	}
+	return []*ir.Expr{s.Value}
 }
 
 // updated gives the place among e's operands of a chain of updates of the function f, if e is one more of those, or else -1.
@@ -116,6 +188,10 @@ func updateOperands(e, f *ir.Expr) (operands []*ir.Expr, isChain bool) {
 		inner := updated(e, f)
 		if inner < 0 {
 			return nil, false
+		} else if e.Op == ir.OpMerge {
+			operands = append(operands, e.Args[1-inner], asFunction(e.Args[1-inner]))
+		} else if e.Op == ir.OpRemoveAll {
+			operands = append(operands, e.Args[1], asSet(e.Args[1]))
 		} else if e.Op != ir.OpExcept {
 			operands = append(operands, e.Args[1-inner])
 		} else if key := e.Args[2]; key.Op == ir.OpString || key.Op == ir.OpInt {
