@@ -131,6 +131,8 @@ type Var struct {
 	Refuses bool
 	// Asked says that a request chooses the variable's initial value before any step uses it.
 	Asked bool
+	// FromShare says that a node computes it from its own share of a variable that several write, so a model would give it another value.
+	FromShare bool
 }
 
 // Shown is how much of a variable a node reports.

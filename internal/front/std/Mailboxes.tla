@@ -80,4 +80,15 @@ RECURSIVE JoinAll(_, _, _, _)
 JoinAll(kind, box, boxes, keys) ==
     IF keys = {} THEN box
     ELSE LET key == CHOOSE k \in keys : TRUE IN JoinAll(kind, Join(kind, box, boxes[key]), boxes, keys \ {key})
+
+(* A client of the model keeps a note of its requests. `lost` has one that   *)
+(* has ended with no message for an answer, or <<>> after two such. `quiet`  *)
+(* says that nobody has sent the client anything since the present request   *)
+(* went out. A message that it takes then is `stale`, unless the request is  *)
+(* the lost one again.                                                       *)
+NoRequest(lost) == [request |-> <<>>, sent |-> FALSE, quiet |-> FALSE, stale |-> FALSE, lost |-> lost]
+AfterRequest(note, request) ==
+    [NoRequest(IF ~note.sent THEN note.lost ELSE IF note.lost \subseteq {note.request} THEN {note.request} ELSE {<<>>}) EXCEPT !.request = request]
+AfterSending(note) == IF note.sent \/ note.request = <<>> THEN note ELSE [note EXCEPT !.sent = TRUE, !.quiet = note.lost \ {note.request, <<>>} # {}]
+AfterTaking(note) == IF note.quiet THEN [note EXCEPT !.stale = TRUE] ELSE IF note.sent THEN NoRequest(note.lost) ELSE note
 =============================================================================

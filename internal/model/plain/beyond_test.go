@@ -18,14 +18,17 @@ func TestBuildNamesAConstraintBeyondWhichAStepFails(t *testing.T) {
     process (Server = 1) { serve: while (TRUE) { await asks # <<>>; asks := Tail(asks) } }`, "CONSTRAINT Few\nINVARIANT Sane")
 		var said strings.Builder
 		var mu sync.Mutex
-		_, err := build.Source(context.Background(), build.Options{Project: open(t, dir, asks), Progress: func(format string, args ...any) {
-			mu.Lock()
-			defer mu.Unlock()
-			fmt.Fprintf(&said, format+"\n", args...)
-		}})
-		must(t, err)
-		if strings.Contains(said.String(), "inside the constraint Few") != fails {
-			t.Errorf("with the key %s, build said:\n%s", key, &said)
+		for range 2 { // the second build remembers the check's pass
+			said.Reset()
+			_, err := build.Source(context.Background(), build.Options{Project: open(t, dir, asks), Progress: func(format string, args ...any) {
+				mu.Lock()
+				defer mu.Unlock()
+				fmt.Fprintf(&said, format+"\n", args...)
+			}})
+			must(t, err)
+			if strings.Contains(said.String(), "inside the constraint Few") != fails {
+				t.Errorf("with the key %s, build said:\n%s", key, &said)
+			}
 		}
 	}
 }

@@ -1,12 +1,15 @@
 package plain_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"instep/internal/compile/build"
+	"instep/internal/front/lower"
 )
 
 const (
@@ -60,6 +63,50 @@ func TestACheckFindsAReplyThatIsWrongOrHasNoValue(t *testing.T) {
 		dir := algorithmIn(t, echoed(c.times, c.client), "")
 		must(t, os.WriteFile(filepath.Join(dir, "M.cfg"), []byte("CONSTANT N = 2\nCHECK_DEADLOCK FALSE"), 0o600))
 		expect(t, c.want, checked(t, open(t, dir, client+c.settings+"\n[mailbox.answers]\nkind = 'sequence'")).String())
+	}
+}
+
+func TestACheckFindsAReplyFromALateMessage(t *testing.T) {
+	const (
+		ask     = `ask: while (id < 3) { id := id + 1; with (n \in 1..N) { asks := Append(asks, %s) }; `
+		receive = "m := Head(answers); answers := Tail(answers); "
+		late    = "is reached on a late message"
+	)
+	for _, c := range []struct{ sent, wait, reply, want string }{
+		{"n", "wait: either { await answers # <<>>; " + receive + "} or { skip } }", "'wait/1'", late},
+		{"id", "wait: either { await answers # <<>>; " + receive + "} or { m := 0 }; got: skip }", "got", late},
+		{"n", "wait: if (answers # <<>>) { " + receive + "} else { m := 0 } }", "wait", late},
+		{"id", "wait: either { await answers # <<>>; " + receive + "look: if (m # id) { goto wait } } or { m := 0 }; got: skip }", "got", "ok: "},
+		{"n", "wait: await answers # <<>>; " + receive + "}", "wait", "ok: "},
+	} {
+		dir := algorithmIn(t, echoed("1", fmt.Sprintf(ask, c.sent)+c.wait), "")
+		must(t, os.WriteFile(filepath.Join(dir, "M.cfg"), []byte("CONSTANT N = 2\nCHECK_DEADLOCK FALSE"), 0o600))
+		expect(t, c.want, checked(t, open(t, dir, client+"reply."+c.reply+" = 'm'\n[mailbox.answers]\nkind = 'sequence'")).String())
+	}
+}
+
+func TestAClientWhoseNodeWouldLeaveItsModelIsRefused(t *testing.T) {
+	const send = "asks := Append(asks, n) }"
+	for _, c := range []struct{ locals, step, settings, want string }{
+		{"", `either { with (n \in 1..N) { mine := {n}; ` + send + ` } or { with (n \in mine) { ` + send + " }", "values.n = 'Nat'", "this set depends on mine"},
+		{"", `with (k \in 1..N, n \in (1..N) \ {k}) { ` + send, "values.n = 'Nat'", "this set depends on k"},
+		{"", `with (k \in 1..N, n \in (1..N) \ {k}) { ` + send, `values.n = 'Nat \ {k}'`, ""},
+		{"", `either { with (n \in {1}) { ` + send + ` } or { with (n \in {2}) { ` + send + " }", "values.n = 'Nat'", "two different sets"},
+		{"", `either { with (n \in 1..N) { ` + send + ` } or { with (n \in 1..3) { ` + send + " }", "values.n = 'Nat'", ""},
+		{"", `either { await answers # <<>>; with (n \in 1..N) { ` + send + ` } or { with (n \in 1..N) { ` + send + " }", "", "would choose n by itself"},
+		{"", `either { with (n \in 1..N) { await Len(answers) >= n; ` + send + ` } or { with (n \in 1..N) { ` + send + " }", "", ""},
+		{`, k \in 1..N, quoted = rate`, `with (n = k * quoted) { ` + send, "", "rate may have changed by then"},
+		{`, quoted = rate, k \in 1..N`, `with (n = k * quoted) { ` + send, "", ""},
+	} {
+		p := open(t, algorithmIn(t, `variables asks = <<>>, answers = <<>>, rate = 1;
+    process (Client = 0) variables mine = {}`+c.locals+`; { ask: `+c.step+`; wait: await answers # <<>> }
+    process (Market = 2) { move: rate := 5 }
+    process (Server = 1) { serve: await asks # <<>>; answers := Append(answers, Head(asks)) }`, ""),
+			client+c.settings+"\n[mailbox.answers]\nkind = 'sequence'\n[[node]]\nprocesses = ['Client', 'Market']")
+		_, err := build.Source(t.Context(), build.Options{Project: p, Unchecked: true})
+		expect(t, cmp.Or(c.want, "^<nil>$"), fmt.Sprint(err))
+		_, err = lower.Load(p.Production(nil)) // as for a cluster that has it
+		must(t, err)
 	}
 }
 

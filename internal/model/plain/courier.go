@@ -105,7 +105,7 @@ func (c *courier) sends() bool {
 func (c *courier) deliver(s *script, letter string) {
 	b := c.box
 	s.with("finished", whole(c.finished)).with("processes", number(len(c.role))).with("capacity", number(b.capacity()))
-	s.when("finished < processes", func(s *script) {
+	s.with("runs", c.someoneRuns(s)).when("runs", func(s *script) {
 		if b.route == byAddress && c.mayHaveStaleCopies(b) {
 			s.with("box", whole(b.v)).with("own", c.byCourier(c.role[0], func(in instance) value.Value { return b.readersOn(in.node) }))
 			s.when("~("+b.kind.hasRoom+")", func(s *script) { c.dropStaleCopies(s, b) })
@@ -121,6 +121,19 @@ func (c *courier) deliver(s *script, letter string) {
 		}
 		s.assign(target, b.kind.join)
 	})
+}
+
+// someoneRuns is the condition that a process of the node may still read a message. The stored count is only
+// a first test, since an earlier version of the design may have counted a process that has gone, or that now begins again.
+func (c *courier) someoneRuns(s *script) *ir.Expr {
+	allDone := operation(ir.OpAnd)
+	for _, p := range c.role {
+		if c.beginsAgain(p) || c.Design.PC == nil || !goesTo(p, doneLabel) {
+			return s.expr("finished >= 0") // so that the count stays a part of the node's stored state
+		}
+		allDone.Args = append(allDone.Args, ir.DoneTest(c.Design.PC, p, c.byCourier(p, func(in instance) value.Value { return in.id })))
+	}
+	return s.with("allDone", allDone).expr(`finished < processes \/ ~allDone`)
 }
 
 // byCourier is an expression, for the courier's step, that has the given value for its node's instance of p.

@@ -12,6 +12,11 @@ import (
 func (d *design) chooseEdges() {
 	for _, p := range d.clients() {
 		settings := d.Clients[p.Name]
+		for _, v := range p.Locals {
+			if text := settings.Values[v.Short]; text != "" && v.InitIn && settings.ChoosesInitialValues(p) {
+				d.startAtEdges(v, d.lowered(d.ExprWith("the values of "+v.Short, text, namesIn(p))))
+			}
+		}
 		for _, step := range p.Steps {
 			if !slices.Contains(settings.Requests, step.Label) {
 				continue
@@ -26,6 +31,17 @@ func (d *design) chooseEdges() {
 				}
 			})
 		}
+	}
+}
+
+// startAtEdges lets a process's variable start with the extremes of some values, if those are constant.
+func (d *design) startAtEdges(v *ir.Var, values *ir.Expr) {
+	if !ir.DependsOnlyOn(values) {
+		return
+	}
+	v.Own = d.edges(values)
+	if v.Init = v.Own; v.PerSelf {
+		v.Init = operation(ir.OpFuncSet, v.Process.IDs, v.Own)
 	}
 }
 

@@ -43,3 +43,12 @@ func TestTheExtremesOfRealValuesAreTried(t *testing.T) {
 		}
 	}
 }
+
+func TestTheExtremesOfAnInitialValueAreTried(t *testing.T) {
+	for _, ids := range []string{"= 0", `\in {0}`} {
+		p := open(t, algorithmIn(t, `variable asks = <<>>;
+    process (Client `+ids+`) variable n \in 1..N; { ask: asks := Append(asks, n) }
+    process (Server = 1) variable share = 0; { serve: await asks # <<>>; share := 100 \div Head(asks); asks := Tail(asks) }`, ""), client+"values.n = '0..9'")
+		expect(t, "a real client could stop this node", fmt.Sprint(checked(t, p).EdgeFailure(t.Context(), p, nil)))
+	}
+}

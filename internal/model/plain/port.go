@@ -21,10 +21,11 @@ type port struct {
 	form
 	process   *ir.Process
 	resource  *ir.Var
-	owed      *ir.Var            // the request that has no reply yet; its seq is 0 if there is none
-	marks     map[ir.Stmt]*reply // the statements that stand where a label or a branch with a reply begins
-	refusals  map[*ir.Expr]bool  // the values of the writes that refuse a request
-	deadlines []*ir.Var          // the timers that a request starts again
+	owed      *ir.Var               // the request that has no reply yet; its seq is 0 if there is none
+	marks     map[ir.Stmt]*reply    // the statements that stand where a label or a branch with a reply begins
+	refusals  map[*ir.Expr]bool     // the values of the writes that refuse a request
+	widened   map[string]*ir.Choose // the first choice that each of the settings' values is for
+	deadlines []*ir.Var             // the timers that a request starts again
 }
 
 // reply is one of the settings' replies.
@@ -42,11 +43,16 @@ type path struct {
 	request *ir.Expr    // the one that it has read
 	fields  []field     // what it has used of that
 	drew    bool        // it has chosen a message, and another may pass a guard that this one fails
+	chosen  []*ir.Bound // the names to which the request has given their values
 	reply   *reply
+	errand  errand // only in the model
 }
 
 func (d *design) newPort(process *ir.Process) *port {
-	return &port{design: d, Client: d.Clients[process.Name], process: process, marks: map[ir.Stmt]*reply{}, refusals: map[*ir.Expr]bool{}}
+	return &port{
+		design: d, Client: d.Clients[process.Name], process: process,
+		marks: map[ir.Stmt]*reply{}, refusals: map[*ir.Expr]bool{}, widened: map[string]*ir.Choose{},
+	}
 }
 
 func (d *design) openPort(process *ir.Process) *port {
@@ -58,11 +64,11 @@ func (d *design) openPort(process *ir.Process) *port {
 	p.markReplies()
 	p.findDeadlines()
 	p.askForInitialValues()
+	p.findForm()
 	for _, step := range process.Steps {
-		p.served(step) // to find the form of requests, on which the statements that take them apart depend
-	}
-	p.settle(len(p.Requests) > 1)
-	for _, step := range process.Steps {
+		if d.Vets() && slices.Contains(p.Requests, step.Label) {
+			p.refuseOwnChoices(step.Body)
+		}
 		step.Body = p.served(step)
 	}
 	p.resource.Type, p.resource.TypePos = p.typeText(), diag.Pos{File: "the types of client." + process.Name, Line: 1, Col: 1}
@@ -72,6 +78,7 @@ func (d *design) openPort(process *ir.Process) *port {
 	} else if goesTo(process, doneLabel) {
 		whenDone(process, p.owingNothing(p.refuseAll(process, process.Name+" is done")))
 	}
+	p.shrinkAsked()
 	return p
 }
 
@@ -120,10 +127,29 @@ func (p *port) findDeadlines() {
 func (p *port) askForInitialValues() {
 	first, locals := p.process.Steps[0], p.process.Locals
 	if i := slices.IndexFunc(locals, isChosen); i >= 0 && p.ChoosesInitialValues(p.process) {
+		if p.Vets() {
+			p.refuseStaleInitials(locals[i:])
+		}
 		first.Body = append(initialising(locals[i:]), first.Body...)
 		for _, v := range locals {
 			v.Asked = v.InitIn
 		}
+	}
+}
+
+// shrinkAsked gives each variable that a request chooses from a vast set a few values to have until then.
+func (p *port) shrinkAsked() {
+	for _, v := range p.process.Locals {
+		if !v.Asked || !p.isVast(v.Own) {
+			continue
+		}
+		all := v.Own
+		v.Own, v.Init = p.edges(v.Own), p.edges(v.Init)
+		ir.WalkStmts(p.process.Steps[len(p.process.Steps)-1].Body, func(s ir.Stmt) {
+			if again, ok := s.(*ir.Choose); ok && again.Set == all && behindNames(all).Op != ir.OpRange {
+				again.Set = v.Own
+			}
+		})
 	}
 }
 
@@ -195,7 +221,12 @@ func (p *port) owingNothing(body []ir.Stmt) []ir.Stmt {
 
 // isOwnBranch reports whether a node takes a branch by itself, since that waits for a message or for a timer.
 func (d *design) isOwnBranch(b ir.Branch) bool {
-	return d.waitsForMessage(b.Body) || hasStmt(b.Body, func(s ir.Stmt) bool { view, _ := ir.Access(s); return view != nil })
+	return hasStmt(b.Body, d.needsMessage) || hasStmt(b.Body, usesResource)
+}
+
+func usesResource(s ir.Stmt) bool {
+	view, _ := ir.Access(s)
+	return view != nil
 }
 
 func (d *design) hasOwnBranch(s ir.Stmt) bool {
@@ -238,15 +269,33 @@ func (p *port) follow(body []ir.Stmt, at path) []ir.Stmt {
 	case *ir.Choose:
 		at = p.binding(at, s.Name)
 		if at.request != nil && !p.drawsMessage(s) {
+			at.chosen = append(slices.Clip(at.chosen), s.Name)
 			return p.followChoice(s, rest, at)
 		}
 		at.drew = true
 	case *ir.Await:
-		if at.request != nil && !at.drew && !p.waitsForMessage(body[:1]) {
-			return p.provided(s.Cond, p.follow(rest, at), at, "the condition in line %d does not hold", s.Pos.Line)
+		if at.request != nil {
+			return p.followAwait(s, rest, at)
 		}
 	}
 	return append([]ir.Stmt{ir.CopyStmt(first)}, p.follow(rest, at)...)
+}
+
+// followAwait waits for each part of a guard that a message may satisfy, and refuses the request if another is false.
+func (p *port) followAwait(guard *ir.Await, rest []ir.Stmt, at path) []ir.Stmt {
+	parts := []*ir.Expr{guard.Cond}
+	if at.drew || p.needsMessage(guard) {
+		parts = writtenConjuncts(guard.Cond)
+	}
+	body := p.follow(rest, at)
+	for _, part := range slices.Backward(parts) {
+		if p.isAwaited(part) || at.drew && !ir.DependsOnlyOn(part, at.chosen...) {
+			body = append([]ir.Stmt{&ir.Await{At: guard.At, Cond: part}}, body...)
+		} else {
+			body = p.provided(part, body, at, "the condition in line %d does not hold", guard.Pos.Line)
+		}
+	}
+	return body
 }
 
 // replying is the path beyond the mark of r, after which the step has rest.
@@ -333,6 +382,9 @@ func (p *port) followChoice(choice *ir.Choose, rest []ir.Stmt, at path) []ir.Stm
 		names := p.namesAt(at)
 		delete(names, name)
 		set = p.lowered(p.ExprWith("the values of "+name, text, names))
+		if p.Vets() {
+			p.refuseWidening(choice, set, at)
+		}
 	}
 	sort := p.sortOf(p.process, choice, set)
 	if text, ok := p.Types[name]; ok && sort.text != anyType {

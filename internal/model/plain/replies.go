@@ -21,6 +21,7 @@ const (
 type audit struct {
 	*port
 	timeouts map[ir.Stmt]bool // the statements that stand where a node would wait for a timer
+	notes    *ir.Var          // see stale.go
 }
 
 // auditClients adds the assertions about replies and rounds to the model.
@@ -63,19 +64,20 @@ func (d *design) requireNoMail(p *ir.Process) []ir.Stmt {
 }
 
 func (d *design) auditReplies(p *ir.Process) {
-	a := audit{d.newPort(p), map[ir.Stmt]bool{}}
+	a := &audit{port: d.newPort(p), timeouts: map[ir.Stmt]bool{}}
 	a.owed = d.addVar(p.Name+"_owed", p.Pos, d.script().with("ids", p.IDs).with("nothing", number(owesNothing)).expr(`[id \in ids |-> nothing]`))
 	d.extendModel(a.owed)
 	for _, name := range slices.Sorted(maps.Keys(d.Timeouts)) {
 		a.mark(name, func(mark ir.Stmt) { a.timeouts[mark] = true })
 	}
 	a.markReplies()
+	a.noteRequests()
 	for _, step := range p.Steps {
 		s, at := a.script(), a.enter(step)
 		if step.Label == doneLabel || at.asks && !hasStmt(step.Body, a.hasOwnBranch) {
 			s.assign("owed[self]", "IF owed[self] = reply THEN nothing ELSE owed[self]")
 		}
-		if at.asks || a.replies(step) {
+		if at.asks || a.replies(step) || slices.ContainsFunc(a.boxes, func(b *mailbox) bool { return b.touches[step] }) {
 			s.add(a.findMail(at)...)
 			step.Body = a.follow(step.Body, at)
 		}
@@ -88,31 +90,32 @@ func (d *design) auditReplies(p *ir.Process) {
 	}
 }
 
-func (a audit) script() *script {
+func (a *audit) script() *script {
 	return a.port.script().with("nothing", number(owesNothing)).with("reply", number(owesReply)).with("ahead", number(isAhead))
 }
 
-func (a audit) isTimeout(s ir.Stmt) bool { return a.timeouts[s] }
+func (a *audit) isTimeout(s ir.Stmt) bool { return a.timeouts[s] }
 
-func (a audit) isOwnBranch(b ir.Branch) bool {
+func (a *audit) isOwnBranch(b ir.Branch) bool {
 	return a.port.isOwnBranch(b) || hasStmt(b.Body, a.isTimeout)
 }
 
-func (a audit) hasOwnBranch(s ir.Stmt) bool {
+func (a *audit) hasOwnBranch(s ir.Stmt) bool {
 	either, ok := s.(*ir.Either)
 	return ok && slices.ContainsFunc(either.Branches, a.isOwnBranch)
 }
 
 // follow gives each path of a step its own end, as port.follow does, but leaves the choices to the model.
-func (a audit) follow(body []ir.Stmt, at path) []ir.Stmt {
+func (a *audit) follow(body []ir.Stmt, at path) []ir.Stmt {
 	if len(body) == 0 || isGoto(body[0]) {
 		return a.end(body[:min(len(body), 1)], at)
 	}
 	first, rest := body[0], body[1:]
 	if either, ok := first.(*ir.Either); ok {
 		followed := &ir.Either{At: either.At}
-		for _, b := range either.Branches {
+		for i, b := range either.Branches {
 			inner := at
+			inner.errand = a.within(i, b, at.errand)
 			inner.asks = at.asks && !a.isOwnBranch(b)
 			b.Body = a.follow(slices.Concat(b.Body, rest), inner.asked())
 			followed.Branches = append(followed.Branches, b)
@@ -123,6 +126,7 @@ func (a audit) follow(body []ir.Stmt, at path) []ir.Stmt {
 	} else if a.needsRequest(first) {
 		at = at.asked()
 	}
+	at.errand = a.past(first, at.errand)
 	if s, ok := first.(*ir.If); ok {
 		followed := *s
 		followed.Then, followed.Else = a.follow(slices.Concat(s.Then, rest), at), a.follow(slices.Concat(s.Else, rest), at)
@@ -130,7 +134,8 @@ func (a audit) follow(body []ir.Stmt, at path) []ir.Stmt {
 	} else if name := boundBy(first); name != nil {
 		at = a.binding(at, name)
 	}
-	return append([]ir.Stmt{ir.CopyStmt(first)}, a.follow(rest, at)...)
+	names := a.naming(first, &at)
+	return slices.Concat(names, []ir.Stmt{ir.CopyStmt(first)}, a.follow(rest, at))
 }
 
 // asked is a path of the model beyond the place where a node reads a request, if it reads one.
@@ -141,14 +146,17 @@ func (at path) asked() path {
 	return at
 }
 
-func (a audit) end(exit []ir.Stmt, at path) []ir.Stmt {
+func (a *audit) end(exit []ir.Stmt, at path) []ir.Stmt {
 	s := a.script()
-	if at.request != nil || a.asksAtEnd(exit, at) {
+	asks := at.request != nil || a.asksAtEnd(exit, at)
+	a.note(s, at, asks)
+	if asks {
 		s.assign("owed[self]", "IF owed[self] = nothing THEN reply ELSE ahead")
 	}
 	if result := a.resultAtEnd(exit, at); result != nil {
 		s.require(at.step.Pos, "owed[self] # nothing", "client."+a.process.Name+".reply: "+at.reply.name+
 			" is reached when its request already has a reply, so a client could get another request's; reply at a label that only the right message leads to")
+		a.requireFresh(s, at)
 		s.with("result", result).require(at.step.Pos, `owed[self] = ahead \/ Cardinality({result}) = 1`, "a reply has no value")
 		s.assign("owed[self]", "IF owed[self] = reply THEN nothing ELSE ahead")
 	}

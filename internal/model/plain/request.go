@@ -26,12 +26,20 @@ type form struct {
 	isLabelled bool      // a request names the label that it is for
 }
 
-func (f *form) settle(hasSeveralLabels bool) {
-	f.isSettled = true
-	f.isLabelled = hasSeveralLabels || slices.ContainsFunc(f.shapes, func(shape []field) bool { return len(shape) == 0 })
-	for i := 0; f.isLabelled && i < len(f.shapes); i++ {
-		f.shapes[i] = append(slices.Clip(f.shapes[i]), labelField)
+// findForm goes through the steps for the form of requests, on which the statements that take them apart depend.
+func (p *port) findForm() {
+	findShapes := func() {
+		p.shapes = nil
+		for _, step := range p.process.Steps {
+			p.served(step)
+		}
 	}
+	findShapes()
+	p.isLabelled = len(p.Requests) > 1 || slices.ContainsFunc(p.shapes, func(shape []field) bool { return len(shape) == 0 })
+	if p.isLabelled {
+		findShapes() // that field may have taken a choice's name
+	}
+	p.isSettled = true
 }
 
 func (f *form) fieldNames() (names []string) {

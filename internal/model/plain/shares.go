@@ -6,13 +6,20 @@ import (
 	"instep/internal/front/ir"
 )
 
-// markSums says of which of the variables that several nodes write the value follows from their shares.
+// markSums says of which of the variables that several nodes write the value follows from their shares,
+// and which others are computed from a share.
 func (d *design) markSums(shared []*ir.Var) {
 	for _, v := range shared {
 		// What a node reads of such a variable is only its share, so nothing that it adds may depend on one.
 		sources := d.neededFor(v)
 		isDerived := slices.ContainsFunc(shared, func(other *ir.Var) bool { return other != v && sources[other] })
 		v.Summed = isGlobal(v) && hasOneStart(v) && !isDerived && !d.isUsedByArchetype(v) && d.onlyAccumulates(v)
+	}
+	for _, v := range d.Design.Vars {
+		if len(shared) > 0 && !v.Summed && !v.Ghost {
+			sources := d.neededFor(v)
+			v.FromShare = slices.ContainsFunc(shared, func(other *ir.Var) bool { return other != v && sources[other] && !other.Ghost })
+		}
 	}
 }
 

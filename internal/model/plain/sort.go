@@ -1,11 +1,13 @@
 package plain
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 )
 
 const anyType = "Any"
@@ -27,9 +29,88 @@ func (t sort) lookUp(s *script, given, set *ir.Expr) (isMember, member *ir.Expr)
 		return operation(ir.OpIn, t.meaning(given), set), t.meaning(given)
 	}
 	// Only as parts of tuples can values of different kinds be compared.
-	const matches = `x \in set : <<x>> = <<given>> \/ <<ToString(x)>> = <<given>>`
 	s.with("given", given).with("set", set)
+	if s.isVast(set) {
+		member = operation(ir.OpCase)
+		for _, name := range modelNames(set) {
+			member.Args = append(member.Args, s.with("name", literal(name)).expr("<<given>> = <<name>>"), literal(value.Model(name.Text())))
+		}
+		if member.Args = append(member.Args, given); len(member.Args) == 1 {
+			member = given
+		}
+		isMember = operation(ir.OpIn, member, set)
+		isMember.SearchByParts()
+		return operation(ir.OpAnd, operation(ir.OpDefined, isMember), isMember), member
+	}
+	matches := `x \in set : <<x>> = <<given>>`
+	if names := modelNames(s.everything(set)...); len(names) > 0 {
+		s.with("names", literal(value.Set(names...)))
+		matches += ` \/ (<<ToString(x)>> = <<given>> /\ ToString(x) \in names)`
+	}
 	return s.expr(`\E ` + matches), s.expr("CHOOSE " + matches)
+}
+
+// modelNames lists the names of the model values in some expressions.
+func modelNames(roots ...*ir.Expr) (names []value.Value) {
+	ir.Reach(func(e *ir.Expr) {
+		if e.Op == ir.OpModelValue {
+			names = append(names, value.String(e.Str))
+		}
+	}, roots...)
+	return value.Set(names...).Items()
+}
+
+// everything lists e and all the other expressions from which a variable can get a model value.
+func (d *design) everything(e *ir.Expr) []*ir.Expr {
+	all := []*ir.Expr{e}
+	for _, def := range d.Design.Defs {
+		all = append(all, def.Body)
+	}
+	for _, v := range d.Design.Vars {
+		all = append(all, v.Init)
+	}
+	return all
+}
+
+// mostSearched is the size of the largest constant set that a node goes through for a request's value.
+const mostSearched = 10_000
+
+// isVast reports whether a set is made from one that is infinite, or too large to go through.
+func (d *design) isVast(set *ir.Expr) bool {
+	switch set = behindNames(set); set.Op {
+	case ir.OpNat, ir.OpInts, ir.OpStrings, ir.OpSeqSet:
+		return true
+	case ir.OpMinus:
+		return d.isVast(set.Args[0])
+	case ir.OpIntersect:
+		return d.isVast(set.Args[0]) && d.isVast(set.Args[1])
+	case ir.OpFilter:
+		return d.isVast(set.Binders[0].Set)
+	case ir.OpIf:
+		return d.isVast(set.Args[1]) || d.isVast(set.Args[2])
+	case ir.OpCall:
+		return set.Def.Body != nil && !set.Def.Recursive && d.isVast(set.Def.Body)
+	case ir.OpUnion, ir.OpRecordSet, ir.OpProduct, ir.OpPowerSet, ir.OpFuncSet:
+		if slices.ContainsFunc(set.Args, d.isVast) {
+			return true
+		}
+	}
+	if !ir.DependsOnlyOn(set) {
+		return false
+	}
+	size, err := d.machine.Const(operation(ir.OpCardinality, set))
+	if failure, ok := errors.AsType[*eval.Error](err); ok {
+		return failure.Limit
+	}
+	return err == nil && size.Int() > mostSearched
+}
+
+// behindNames is what e stands for, if it is the name of a definition.
+func behindNames(e *ir.Expr) *ir.Expr {
+	for e.Op == ir.OpCall && len(e.Args) == 0 && e.Def.Body != nil && !e.Def.Recursive {
+		e = e.Def.Body
+	}
+	return e
 }
 
 // sortOf finds the sort of the set from which p makes a choice.

@@ -57,7 +57,7 @@ func (d *design) guessClient(p *ir.Process) Client {
 	isOpen := false
 	for i, step := range slices.DeleteFunc(slices.Clone(p.Steps), isInProcedure) {
 		for _, part := range reachable(step, isInProcedure) {
-			hears := d.waitsForMessage(part.Body)
+			hears := hasStmt(part.Body, d.needsMessage)
 			chooses := hasStmt(part.Body, d.isFreeChoice) && (!hears || !isOpen)
 			switch result := d.guessResult(part.Body); {
 			case chooses:
@@ -134,7 +134,7 @@ func (d *design) guessBranchReplies(step *ir.Step, replies map[string]string) {
 		}
 	})
 	for i := 0; first != nil && i < len(first.Branches); i++ {
-		if body := first.Branches[i].Body; d.waitsForMessage(body) {
+		if body := first.Branches[i].Body; hasStmt(body, d.needsMessage) {
 			replies[fmt.Sprintf("%s/%d", step.Label, i+1)] = cmp.Or(d.guessResult(body), "TRUE")
 		}
 	}

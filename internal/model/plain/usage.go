@@ -34,11 +34,13 @@ type usage struct {
 
 	// What the transformations must know of the design's steps and their operands.
 	touches     map[*ir.Step]bool
-	watching    map[*ir.Expr]bool // it reads watched messages
-	observing   map[*ir.Expr]bool // it reads v for an assertion, a print or a ghost
-	drawing     map[*ir.Expr]bool // it is a set of messages from which a step chooses
-	adding      map[*ir.Expr]bool // it is an assigned value that adds messages
-	overwriting map[*ir.Expr]bool // it is an assigned value with such a change
+	watching    map[*ir.Expr]bool  // it reads watched messages
+	observing   map[*ir.Expr]bool  // it reads v for an assertion, a print or a ghost
+	drawing     map[*ir.Expr]bool  // it is a set of messages from which a step chooses
+	adding      map[*ir.Expr]bool  // it is an assigned value that adds messages
+	overwriting map[*ir.Expr]bool  // it is an assigned value with such a change
+	awaited     map[*ir.Expr]bool  // it is a conjunct of a guard that an arrival may make true, or a choice's set to which one may add
+	sought      map[*ir.Bound]bool // it is a name that says for which message such a guard or choice surely waits
 
 	// What the search for full boxes must know of them.
 	changes  map[ir.Stmt]*change
@@ -103,6 +105,8 @@ func (d *design) analyse(u *usage) *analysis {
 	u.overwriting = map[*ir.Expr]bool{}
 	u.drawing = map[*ir.Expr]bool{}
 	u.adding = map[*ir.Expr]bool{}
+	u.awaited = map[*ir.Expr]bool{}
+	u.sought = map[*ir.Bound]bool{}
 	u.changes = map[ir.Stmt]*change{}
 	u.anything = map[ir.Stmt]claim{}
 	a := &analysis{usage: u, design: d, known: map[*ir.Bound]*ir.Expr{}, loose: u.fixed}
@@ -161,9 +165,13 @@ func operands(s ir.Stmt) []*ir.Expr {
 func (a *analysis) statement(s ir.Stmt, names *env) *env {
 	switch s := s.(type) {
 	case *ir.Await:
-		for _, c := range (closure{s.Cond, names}).conjuncts() {
-			a.watch(s.Cond, a.read(c).falling())
-			a.learn(c)
+		for _, written := range writtenConjuncts(s.Cond) {
+			for _, c := range (closure{written, names}).conjuncts() {
+				r := a.read(c)
+				a.watch(s.Cond, r.falling())
+				a.noteAwaited(written, c, r)
+				a.learn(c)
+			}
 		}
 		if box, ok := notEmpty(closure{s.Cond, names}); ok {
 			a.noteAnything(s, box)
@@ -172,6 +180,7 @@ func (a *analysis) statement(s ir.Stmt, names *env) *env {
 		a.noteAnything(s, closure{s.Set, names})
 		set := a.read(closure{s.Set, names})
 		a.watch(s.Set, set.falling())
+		a.noteAwaited(s.Set, closure{s.Set, names}, set)
 		a.drawing[s.Set] = set.isMessages
 		return &env{name: s.Name, outer: names, drawn: set.isMessages, box: set.box, among: closure{s.Set, names}, last: names.lastAssigned()}
 	case *ir.If:

@@ -229,7 +229,7 @@ func (m *model) addInvariants(texts []string) error {
 		for _, v := range ir.Mentions(e) {
 			// Cutting steps copies the design, and keeps each variable's index.
 			v = m.program.Design.Vars[v.Index]
-			if !m.recorded(v) {
+			if !m.recorded(v) || v.FromShare {
 				return unrecordedError(text, v)
 			}
 			inv.vars = append(inv.vars, v)

@@ -59,6 +59,8 @@ func withShare(a *value.Arena, sum, initial, share value.Value) (value.Value, er
 func unrecordedError(text string, v *ir.Var) error {
 	err := diag.Errorf(v.Pos, "the invariant %s needs %s, which no recording holds", text, v.Name)
 	switch {
+	case v.FromShare:
+		return err.Notef(diag.Pos{}, "each node computes it from its own share of a private history, so its value is not the model's; state the invariant of the history itself")
 	case v.Summed:
 		return err.Notef(diag.Pos{}, `nodes can record this history: in %s, take it out of ghosts, and put kind = "private" under [resource.%s]`, project.FileName, v.Name)
 	case v.Private && v.Boxes == nil:
