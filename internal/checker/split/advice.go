@@ -28,7 +28,7 @@ func advise(d *ir.Design, l *layout.Layout) diag.List {
 						}
 					}
 					if w, ok := s.(*ir.Write); ok && fault.HasDisk(l, role) {
-						if view := l.ViewOf(w.View); view.Held() && view != layout.Boot {
+						if view := l.ViewOf(w.View); view.Held() && view != layout.Boot && view != layout.Mail {
 							a.add(diag.Errorf(w.Pos, "this write to %s waits for the node's flush; through Early%s it would not", w.View.Param, view))
 						}
 					}

@@ -13,6 +13,7 @@ import (
 // This file says what a history is: all that clients do to the ports, which is to send and to close, each break, and every reply
 // that reaches a port, whether or not a client of the model takes it. A real client sees a reply at some later
 // time, and on a port whose protocol has no order of its own, a connection's replies in the order of their arrival.
+// Other groups have clients too, so a history also has the letters that those see.
 
 // graph is a model's states and steps, with each step's label taken apart.
 type graph struct {
@@ -127,6 +128,8 @@ func actsIn(notes []fault.Note) string {
 	for _, n := range notes {
 		if n.Kind == fault.Break { // the unsplit model must not explain a history by a break that it did not have
 			lines = append(lines, fmt.Sprintf("break of %s[%s], conn %s", n.Node.Text(), n.Value.Items()[0], n.Value.Items()[1]))
+		} else if n.Kind == fault.Letter {
+			lines = append(lines, fmt.Sprintf("letter to group %s: %s", n.Value.Field("to"), n.Value.Field("body")))
 		}
 	}
 	return strings.Join(lines, "\n")

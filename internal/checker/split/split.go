@@ -122,7 +122,7 @@ func unseenClients(l *layout.Layout) string {
 		for _, p := range role.Processes {
 			for _, v := range p.Views {
 				r := l.ResourceOf(v.Var)
-				if r != nil && (r.Kind == layout.KindExternal || r.Kind == layout.KindPort && !v.Standard) {
+				if r != nil && (r.Kind == layout.KindExternal || (r.Kind == layout.KindPort || r.Kind == layout.KindMail) && !v.Standard) {
 					return fmt.Sprintf("%s faces clients and is not used as a standard port, so its history cannot be seen", v.Var.Short)
 				}
 			}

@@ -201,6 +201,7 @@ func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 	}
 	m.addLosses()
 	m.addBreaks()
+	m.addReaders()
 	m.extendBehaviour(m.Vars[ownVars:], halves)
 	if m.Model.View != nil && len(view) > 0 {
 		m.Model.View = tuple(append(view, m.Model.View)...)

@@ -42,6 +42,8 @@ const (
 	Arrive
 	// Break: a connection broke at the port whose name is Node. Value is a tuple of the node's key and the connection.
 	Break
+	// Letter: Value is a letter that has left for another group.
+	Letter
 )
 
 // The values of a Fault note.
@@ -122,6 +124,19 @@ func (m *model) observeClient(step *ir.Step) {
 		}
 	})
 	step.Body = append(first, ir.AtExits(step.Body, last)...)
+}
+
+// addReaders lets the other groups see each letter that is on its way to them, at any time. That changes no state.
+func (m *model) addReaders() {
+	for _, r := range m.layout.Resources {
+		if m.notes == nil || r.Kind != layout.KindMail || !m.hasStandardMacros(r) {
+			continue
+		}
+		var body stmts
+		letter := choose(&body, "letter", op(ir.OpDomain, whole(r.Var)))
+		body = append(body, await(op(ir.OpNe, field(letter, "to"), m.call("OwnGroup"))))
+		m.addProcess("ReadLetter", r.Var.Pos, append(body, m.note(Letter, -1, nil, letter)...))
+	}
 }
 
 // isNodeState reports whether v is a global that nodes hold and read.
