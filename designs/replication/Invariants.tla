@@ -131,10 +131,11 @@ TablesFollowTheLog ==
            /\ \A i \in LogBase(ids[n]) + 1..LogLast(ids[n]) : LogAt(ids[n], i) = store.used[i - store.epoch].id
            /\ IF onceBytes[n] <= OnceBytes THEN forgotten = due ELSE forgotten < due
 
-(* Those of a machine that sends messages are about all groups together. *)
-MachineInvariantsHold == MessageOps = {} =>
+(* Those of a machine that sends messages are about all groups together. A model and `simulate` have only one. *)
+MachineInvariantsHoldInOneGroup ==
     \A n \in Whole : LET claims == Design!Invariants(AsOneServer(MachineState(table[n], rows[n], now[n])))
                      IN restore[n].loading \/ \A name \in DOMAIN claims : claims[name]
+MachineInvariantsHold == MessageOps = {} => MachineInvariantsHoldInOneGroup
 
 RECURSIVE Sum(_)
 Sum(f) == IF f = <<>> THEN 0 ELSE LET x == CHOOSE y \in DOMAIN f : TRUE IN f[x] + Sum(Remove(f, x))

@@ -1,6 +1,7 @@
 package project
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"instep/internal/front/diag"
 )
 
 // table is a TOML table.
@@ -20,8 +23,11 @@ func Read[T any](p *Project, name string, into *T) error {
 		return ReadTOML(filepath.Join(p.Dir, name), into)
 	}
 	for _, dir := range p.folders() { // so that an error has its place
-		if err := ReadTOML(filepath.Join(dir, name), new(T)); err != nil {
+		file, own := filepath.Join(dir, name), table{}
+		if err := cmp.Or(ReadTOML(file, new(T)), ReadTOML(file, &own)); err != nil {
 			return err
+		} else if key, setting := misspelt(own, reflect.TypeFor[T]()); key != "" {
+			return diag.Errorf(diag.Pos{File: file}, "the setting %q is spelt %q", key, setting)
 		}
 	}
 	all, err := p.merged(name)

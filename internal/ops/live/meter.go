@@ -21,6 +21,7 @@ type meter struct {
 	// stalled has, for each group, the sending of the first attempt since its last answer, or -1.
 	stalled  []time.Duration
 	answered []time.Duration // by group, the time of its last answer
+	service  service
 	err      error
 }
 
@@ -28,6 +29,7 @@ func (t *Target) newMeter(o Options, now time.Duration) (m *meter, err error) {
 	m = &meter{Target: t, keep: o.Patience > 0, begin: now + o.Warm, answered: make([]time.Duration, t.Groups)}
 	m.report.Report = &load.Report{Version: load.ReportVersion, Seed: o.Seed, Start: time.Now().Add(o.Warm),
 		Connections: o.Count * t.Groups * len(t.Description.Ports), GapsMs: make([]float64, t.Groups)}
+	m.service = newService(t.Groups, m.begin, o.Pause)
 	m.stalled = slices.Repeat([]time.Duration{-1}, t.Groups)
 	m.outcome = func(a *workload.Attempt) (workload.Outcome, error) { return a.Outcome, nil }
 	if t.Specification != nil {
@@ -57,6 +59,7 @@ func (m *meter) count(a workload.Attempt) {
 		r.Unknown++
 	default:
 		r.Ops++
+		m.service.note(&a, group)
 		latency := &r.Write
 		if a.Reads {
 			latency = &r.Read
@@ -90,6 +93,9 @@ func (m *meter) finish(wrong error) (*Report, error) {
 		if since >= 0 {
 			m.endGap(group, m.end)
 		}
+	}
+	if !m.keep { // a history's judge has rules of its own, which allow for its faults
+		m.service.conclude(m.end, r.Report)
 	}
 	if wrong != nil {
 		r.Broken = wrong

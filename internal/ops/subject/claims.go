@@ -55,10 +55,15 @@ func (c *Claims) add(name string, scope verify.Scope, under []sim.Fault) {
 	}
 }
 
+// machineInvariants begins the names of the replication library's invariants that stand for those of a user's machine.
+// Its check has no faults, since the library hides them all from a machine.
+const machineInvariants = "MachineInvariantsHold"
+
 // Covers reports whether the checks say that an invariant holds after these faults.
 // It is held to a kind that no check allows as it is to the others, since only the user can have asked for that.
 func (c Claims) Covers(invariant *Invariant, faults map[sim.Fault]int) bool {
-	return !slices.ContainsFunc(c.Faults, func(f sim.Fault) bool { return faults[f] > 0 && !slices.Contains(invariant.under, f) })
+	return strings.HasPrefix(invariant.Name, machineInvariants) ||
+		!slices.ContainsFunc(c.Faults, func(f sim.Fault) bool { return faults[f] > 0 && !slices.Contains(invariant.under, f) })
 }
 
 // Claims reads the design's configurations. It runs no check.

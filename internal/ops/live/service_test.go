@@ -1,0 +1,37 @@
+package live
+
+import (
+	"testing"
+	"time"
+
+	"instep/internal/ops/load"
+	"instep/internal/ops/workload"
+)
+
+func TestOnlyAClusterThatServedPasses(t *testing.T) {
+	for name, test := range map[string]struct {
+		reply         string // to one of two commands
+		silent, again int    // seconds of 25
+		want          string
+	}{
+		"all is answered":     {":1", 0, 0, "pass"},
+		"a negative number":   {"-1", 0, 0, "pass"},
+		"a short outage":      {":1", 10, 13, "pass"},
+		"only errors":         {"-ERR the command was not run", 0, 0, "incomplete"},
+		"down at the end":     {":1", 18, 25, "incomplete"},
+		"down for most of it": {":1", 2, 24, "incomplete"},
+	} {
+		s := newService(1, 0, 0)
+		for second := range 25 {
+			if at := time.Duration(second) * time.Second; second < test.silent || second >= test.again {
+				s.note(&workload.Attempt{Command: "BALANCE", Reply: ":1", Return: at}, 0)
+				s.note(&workload.Attempt{Command: "DEPOSIT", Reply: test.reply, Return: at}, 0)
+			}
+		}
+		report := &load.Report{GapsMs: []float64{0}}
+		s.conclude(25*time.Second, report)
+		if report.Summarize(); report.Result != test.want {
+			t.Errorf("%s: %s, with %q", name, report.Result, report.Examples)
+		}
+	}
+}
