@@ -126,9 +126,10 @@ func actsIn(notes []fault.Note) string {
 		lines = append(lines, fmt.Sprintf("close of %s[%s], conn %s", e.port, e.node, e.item))
 	}
 	for _, n := range notes {
-		if n.Kind == fault.Break { // the unsplit model must not explain a history by a break that it did not have
+		switch n.Kind {
+		case fault.Break: // the unsplit model must not explain a history by a break that it did not have
 			lines = append(lines, fmt.Sprintf("break of %s[%s], conn %s", n.Node.Text(), n.Value.Items()[0], n.Value.Items()[1]))
-		} else if n.Kind == fault.Letter {
+		case fault.Letter:
 			lines = append(lines, fmt.Sprintf("letter to group %s: %s", n.Value.Field("to"), n.Value.Field("body")))
 		}
 	}

@@ -52,6 +52,9 @@ func (m *meter) count(a workload.Attempt) {
 	if m.stalled[group] < 0 {
 		m.stalled[group] = max(a.Call, m.begin)
 	}
+	if a.Outcome == workload.Answered { // the specification may take an error for a refusal
+		m.service.note(&a, group)
+	}
 	switch outcome {
 	case workload.Refused:
 		r.Redirects++
@@ -59,7 +62,6 @@ func (m *meter) count(a workload.Attempt) {
 		r.Unknown++
 	default:
 		r.Ops++
-		m.service.note(&a, group)
 		latency := &r.Write
 		if a.Reads {
 			latency = &r.Read
