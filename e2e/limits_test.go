@@ -64,6 +64,18 @@ func TestALimitOfVerifyIsNoFailure(t *testing.T) {
 	c.requireLimit("too large to build", "--design", source)
 }
 
+func TestACheckGoesOnAfterAContainedRecursion(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "testdata/nested"), "--unchecked", "--no-check")
+	c.converse(0, "1200000 -> -1", "5 -> 5")
+	c.verify()
+	// The node can follow this one to its end, and the evaluator cannot.
+	c.restart()
+	c.converse(0, "25000 -> 25000")
+	instep(t, 0, "down", "--dir", c.Dir)
+	c.requireLimit("recursion is more than")
+}
+
 func TestTheVerdictCountsTheRewrittenStepsThatWereCompared(t *testing.T) {
 	t.Parallel()
 	source := design(t, "testdata/puts")

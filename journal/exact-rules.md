@@ -690,7 +690,7 @@ If `f` is marked `@confined`, the block may read and assign only `strayed`, ghos
 As in PlusCal, `f[a] := @ - 1 || f[b] := @ + 1` is one `EXCEPT`, so the second `@` sees the first clause.
 A procedure cannot be given one of its own variables by `ref`, directly or through another procedure.
 
-`verify` cannot follow a step that contained one of [a node's limits](../docs/limits.md#designs), such as too deep a recursion.
+`verify` cannot follow a step that contained one of [a node's limits](../docs/limits.md#designs), unless that is the depth of a recursion.
 
 ## Time
 

@@ -39,7 +39,9 @@ func (c Compiler) defined(e *ir.Expr) func() bool {
 	return func() bool {
 		var err *Error
 		m.Try(operand, &err)
-		if err != nil && err.Limit {
+		if err != nil && err.isDeep && m.Assumed != nil {
+			*m.Assumed = err
+		} else if err != nil && err.Limit {
 			panic(err)
 		}
 		return err == nil

@@ -55,7 +55,9 @@ func (m *Machine) pool(key poolKey, compile func(Compiler) *activation) *pool {
 
 func (p *pool) enter(m *Machine, call *ir.Expr) {
 	if len(m.calls) >= maxDepth || m.asideDepth > 0 && len(m.calls) >= m.asideDepth {
-		panic(limitf(call.Pos, "recursion is more than %d calls deep", maxDepth))
+		err := limitf(call.Pos, "recursion is more than %d calls deep", maxDepth)
+		err.isDeep = len(m.calls) >= maxDepth
+		panic(err)
 	}
 	if len(m.calls) == 0 {
 		m.released = m.arena.Bulk

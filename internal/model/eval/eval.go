@@ -41,6 +41,7 @@ type Error struct {
 	Limit       bool // there may be a value, but it is beyond the evaluator
 	Overflow    bool // the value is an integer of more than 64 bits
 	Unsupported bool // a Limit that TLC does not have, and so no fault of the design
+	isDeep      bool // a Limit of the depth of recursion, which no node has lower
 }
 
 func (e *Error) Error() string { return e.Diag().Error() }
@@ -109,6 +110,8 @@ type Machine struct {
 	Registers Registers
 	// Uncompared counts the rewritten values that were let pass, since the design's spelling was beyond a limit.
 	Uncompared int
+	// Assumed, if set, makes Try and TryOr take too deep a recursion for a failure, as a node may. It gets that limit.
+	Assumed **Error
 
 	prog      *Program
 	arena     *value.Arena

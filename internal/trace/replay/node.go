@@ -77,6 +77,9 @@ type Node struct {
 	// HalfRewritten, if set by then, says that the compiler went on rewriting a step after its fuel was spent.
 	// The edits of such a step are not known, so it is beyond a limit.
 	HalfRewritten bool
+	// Assumed is set if a step has taken a recursion that is too deep for the evaluator to have failed on the node too.
+	// Until a whole digest bears that out, a difference shows only that the node went deeper.
+	Assumed *eval.Error
 	// Slots has the variables, and each process's label.
 	Slots []*Slot
 

@@ -40,11 +40,13 @@ func (r *Replay) Run() (audit Audit) {
 	if r.first == nil {
 		r.compile()
 	}
+	r.node.m.Assumed = &r.node.Assumed
 	if r.auditor != nil {
 		audit = r.runWithinBudget()
 	} else {
 		r.node.finish(r.first)
 	}
+	r.node.m.Assumed = nil
 	r.node.arena.Release(0)
 	return audit
 }
@@ -61,6 +63,7 @@ func (n *Node) finish(next *instruction) {
 // error the node's state is that of the middle of a step.
 func (n *Node) Try(steps func()) (err *eval.Error, guard *Guard) {
 	defer func() {
+		n.m.Assumed = nil
 		n.PutDeferred()
 		if r := recover(); r != nil {
 			err = n.caught(r)

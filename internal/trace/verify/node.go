@@ -168,6 +168,10 @@ func (n *node) replay(b *feed.Batch, s *seat) {
 			n.tracer.guard = guard
 		}
 	}
+	if limit := n.state.Assumed; limit != nil && n.failure != nil {
+		f := n.fail("%s", limit.Msg)
+		f.Pos, f.Limit = limit.Pos, true
+	}
 	n.in = wire.Reader{}
 }
 
@@ -321,7 +325,7 @@ func (n *node) runtimeEvent(e record.Event) {
 		if e.Value != n.state.Chain {
 			f := n.fail("the digest of the node's steps so far is not the design's")
 			f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", n.state.Chain), fmt.Sprintf("digest %016x", e.Value)
-		} else if e.Tag == record.TagCheckpoint && !n.repeating {
+		} else if n.state.Assumed = nil; e.Tag == record.TagCheckpoint && !n.repeating {
 			n.noteCheckpoint()
 		}
 	}
