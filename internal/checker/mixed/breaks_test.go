@@ -46,3 +46,16 @@ func TestBreaksTakeNothingFromTheSearchWithoutThem(t *testing.T) {
 		t.Errorf("after %v, the check gives %s", report.Runs, report.Result)
 	}
 }
+
+// Only a reply of the new version can show that the migration has lost the total.
+func TestAClientThatKeepsItsConnectionIsHeardAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	keeping := []string{
+		"100 * self + asked, 1,", "self, asked,", "100 * self + asked", "self", "{1, 2, 3, 4, 5, 6, 7}", "{1}",
+		"{ highest := r.body; };", "{ highest := r.body; } else { highest := -1; };", "total >= highest", "highest >= 0",
+	}
+	for total, want := range map[string]explore.Verdict{"0": explore.Invariant, "old.total + 1": explore.OK} {
+		migration := "[[migration]]\nname = 'm'\nforward.total = '" + total + "'\n"
+		requireVerdict(t, versionOf(t, "testdata/keypad", "", keeping...), versionOf(t, "testdata/keypad", migration, keeping...), want, "")
+	}
+}

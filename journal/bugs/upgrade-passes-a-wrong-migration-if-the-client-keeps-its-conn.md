@@ -1,0 +1,13 @@
+# `upgrade` passed a wrong migration if the client kept its connection
+
+**Found by.** An independent tester (a model) of the compiler and the gate, on release 0.5.0.
+
+**How it showed.** A migration that was off by one passed "all 202 states", and the node gave a ticket twice.
+
+**Cause.** The step `Upgrade` ends the connection, and the model dropped all that was sent on it later.
+
+**Fix.** Clients reconnect in a mixed model, unless the design waives that. A send that is lost looks to a safety property like one that has yet to arrive, so no second search is needed.
+
+**Test.** `TestAClientThatKeepsItsConnectionIsHeardAfterAnUpgrade`.
+
+**Left.** `split` relies on its general client for this, and `mutate` has no such search.
