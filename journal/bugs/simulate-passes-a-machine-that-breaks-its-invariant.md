@@ -9,3 +9,5 @@
 **Fix.** A machine's invariants are held to every fault. `commands.cfg` and `simulate` have one group, so they also judge those of a machine with messages.
 
 **Test.** `TestAMachinesInvariantsAreClaimedUnderEveryFault`.
+
+**Cost.** Three seeds of the bank took 500 s of CPU in place of 114, in one run each on a busy machine. Its invariants go through all rows.

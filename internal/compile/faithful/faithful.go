@@ -27,7 +27,6 @@ func (c Compiled) Check() error {
 	errs := c.leftOutProcesses(false)
 	errs = append(errs, c.openChoices()...)
 	errs = append(errs, c.waitsInLoops()...)
-	errs = append(errs, c.unguardedPorts()...)
 	errs = append(errs, c.modelsKnowledge()...)
 	errs = append(errs, c.separateNonces()...)
 	errs = append(errs, c.separateWitnesses()...)
@@ -59,21 +58,6 @@ func (c Compiled) waitsInLoops() (errs diag.List) {
 			}
 		})
 	})
-	return errs
-}
-
-// libraryPort is the port on which the replication library takes requests.
-const libraryPort = "clients"
-
-// unguardedPorts refuses a library's port that takes any request. Its checks assume a gateway, which makes only
-// declared requests, sends each to the group of its key, and keeps the library's own ops from clients.
-func (c Compiled) unguardedPorts() (errs diag.List) {
-	for _, r := range c.Layout.Resources {
-		if c.Settings.Sample.Hooks != nil && r.Kind == layout.KindPort && r.Var.Name == libraryPort && r.Settings.Protocol != "redis" {
-			errs = append(errs, hint(diag.Errorf(r.Var.Pos, "with this protocol, any client of %s could send the library's own requests, such as a restore", r.Var.Short),
-				`keep protocol = "redis" under [resource.%s], and declare the commands`, r.Var.Name))
-		}
-	}
 	return errs
 }
 

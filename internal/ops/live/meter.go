@@ -52,9 +52,7 @@ func (m *meter) count(a workload.Attempt) {
 	if m.stalled[group] < 0 {
 		m.stalled[group] = max(a.Call, m.begin)
 	}
-	if a.Outcome == workload.Answered { // the specification may take an error for a refusal
-		m.service.note(&a, group)
-	}
+	m.service.note(&a, group)
 	switch outcome {
 	case workload.Refused:
 		r.Redirects++

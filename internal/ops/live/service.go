@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"instep/internal/ops/load"
+	"instep/internal/ops/resp"
 	"instep/internal/ops/workload"
 )
 
@@ -38,8 +39,11 @@ func newService(groups int, begin, pause time.Duration) service {
 	}
 }
 
-// note takes an attempt that was answered.
+// note takes an attempt. The failure of a command's code is an answer here, though it is a refusal in a history.
 func (s service) note(a *workload.Attempt, group int) {
+	if a.Outcome != workload.Answered && !strings.HasPrefix(a.Reply, "-"+resp.CodeFailed) {
+		return
+	}
 	s.silence[group] = max(s.silence[group], a.Return-s.last[group])
 	s.last[group] = a.Return
 	if text, isError := strings.CutPrefix(a.Reply, "-"); isError && !json.Valid([]byte(a.Reply)) {

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"instep/internal/ops/load"
+	"instep/internal/ops/resp"
 	"instep/internal/ops/workload"
 )
 
 func TestOnlyAClusterThatServedPasses(t *testing.T) {
+	const failure = "-" + resp.CodeFailed
 	for name, test := range map[string]struct {
 		reply         string // to one of two commands
 		silent, again int    // seconds of 25
@@ -17,15 +19,20 @@ func TestOnlyAClusterThatServedPasses(t *testing.T) {
 		"all is answered":     {":1", 0, 0, "pass"},
 		"a negative number":   {"-1", 0, 0, "pass"},
 		"a short outage":      {":1", 10, 13, "pass"},
-		"only errors":         {"-ERR the command was not run", 0, 0, "incomplete"},
+		"only errors":         {"-ERR no such account", 0, 0, "incomplete"},
+		"only failures":       {failure, 0, 0, "incomplete"},
 		"down at the end":     {":1", 18, 25, "incomplete"},
 		"down for most of it": {":1", 2, 24, "incomplete"},
 	} {
+		outcome := workload.Answered
+		if test.reply == failure {
+			outcome = workload.Refused
+		}
 		s := newService(1, 0, 0)
 		for second := range 25 {
 			if at := time.Duration(second) * time.Second; second < test.silent || second >= test.again {
-				s.note(&workload.Attempt{Command: "BALANCE", Reply: ":1", Return: at}, 0)
-				s.note(&workload.Attempt{Command: "DEPOSIT", Reply: test.reply, Return: at}, 0)
+				s.note(&workload.Attempt{Command: "BALANCE", Reply: ":1", Outcome: workload.Answered, Return: at}, 0)
+				s.note(&workload.Attempt{Command: "DEPOSIT", Reply: test.reply, Outcome: outcome, Return: at}, 0)
 			}
 		}
 		report := &load.Report{GapsMs: []float64{0}}

@@ -51,7 +51,7 @@ type checker struct {
 	writer uint32
 	filler []byte
 	floors []atomic.Int64
-	counts func() []atomic.Int64 // by key; made when the first increment is sent
+	counts func() []counter // by key; made when the first increment is sent
 
 	sightings sightings
 
@@ -61,7 +61,7 @@ type checker struct {
 
 func newChecker(space keyspace, keys int, now func() time.Duration) *checker {
 	return &checker{keyspace: space, sightings: newSightings(keys, now), writer: rand.Uint32(), filler: filler(), floors: make([]atomic.Int64, keys), doubtful: map[write]struct{}{},
-		counts: sync.OnceValue(func() []atomic.Int64 { return make([]atomic.Int64, keys) })}
+		counts: sync.OnceValue(func() []counter { return make([]counter, keys) })}
 }
 
 func (c *checker) fill(w write, size int) []byte {

@@ -65,7 +65,7 @@ func (c *conn) appendRequest(b []byte, o op) []byte {
 		o.floor = l.checker.floor(o.key)
 		b = l.checker.appendKey(append(b, "*2\r\n$3\r\nGET\r\n$20\r\n"...), o.key)
 	} else if o.adds {
-		o.count = l.checker.count(o.key)
+		o.count = l.checker.increment(o.key)
 		b = strconv.AppendInt(append(b, "*2\r\n$4\r\nINCR\r\n$"...), int64(counterSize), 10)
 		b = l.checker.appendCounter(append(b, "\r\n"...), o.key)
 	} else {
@@ -117,7 +117,7 @@ func (c *conn) reply(o op, kind byte, body []byte) {
 		c.refused(o, string(body))
 		return
 	case o.adds && kind == ':':
-		err = l.checker.judgeIncrement(o.key, o.count, body)
+		err = l.checker.judgeIncrement(o.key, o.count, body, l.shared)
 	case o.kind == opWrite && !o.adds && kind == '+':
 		l.checker.acknowledged(o.key, o.floor)
 	case o.kind == opRead && kind == '$':

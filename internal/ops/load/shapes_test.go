@@ -29,6 +29,24 @@ func TestIncrementsAreCountedAndALostOneIsCaught(t *testing.T) {
 	}
 }
 
+func TestAnIncrementThatNobodySentIsCaught(t *testing.T) {
+	f := newFake(t)
+	g := preloaded(t, f, 0, 1)
+	s := testShape
+	s.Increments = 1
+	if r := runAndReadBack(t, g, s); r.Result != "pass" {
+		t.Fatal(r)
+	}
+	f.change(func() {
+		for key := range f.counters {
+			f.counters[key]++
+		}
+	})
+	if r := runAndReadBack(t, g, s); r.Result != "fail" || !strings.Contains(r.Examples[0], "more increments were sent") {
+		t.Fatal(r)
+	}
+}
+
 func TestBurstsMultiplyTheRateForOneSecondInFive(t *testing.T) {
 	r := &run{Generator: &Generator{epoch: time.Unix(100, 0)}, Shape: Shape{Burst: 2}}
 	l := &lane{thread: &thread{run: r, rand: rand.New(rand.NewPCG(1, 2))}, rate: 10_000}

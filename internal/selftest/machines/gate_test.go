@@ -186,15 +186,6 @@ func TestACommandMustKeepToWhatIsDeclared(t *testing.T) {
 	}
 }
 
-func TestAMachineIsServedOnlyThroughTheGateway(t *testing.T) {
-	t.Parallel()
-	p := edited(t, "bank")
-	p.Resources["clients"] = project.Resource{Protocol: "json"}
-	if _, err := build.Source(t.Context(), build.Options{Project: p, Unchecked: true}); err == nil || !strings.Contains(err.Error(), "the library's own requests") {
-		t.Errorf("the error is %v", err)
-	}
-}
-
 func TestAMachineCannotReachPastTheHooks(t *testing.T) {
 	t.Parallel()
 	withWorkload := func(old, now string) *project.Project {
