@@ -6,6 +6,8 @@
 
 **Cause.** For a design without GET and SET it counted no errors, and a group's silence only if it never answered.
 
-**Fix.** A command with only errors, or a group that was silent for most of the run or at its end, gives `incomplete`.
+**Fix.** A machine with only errors, a command whose code only fails, or a group that was silent for most of the run or at its end, gives `incomplete`.
 
 **Test.** `TestOnlyAClusterThatServedPasses`.
+
+**What failed.** Counting any command with only errors refused a right run: among a million keys, each debit met an empty account.

@@ -17,8 +17,6 @@ const (
 	// A group has not served if it was silent for most of a run and for briefSilence, or for lastSilence at its end.
 	briefSilence = 2 * time.Second
 	lastSilence  = 5 * time.Second
-	// fewestErrors is how often a command must have been answered before it counts that each answer was an error.
-	fewestErrors = 10
 )
 
 // service is whether a run's answers show a cluster that served it.
@@ -28,7 +26,7 @@ type service struct {
 	last    []time.Duration // by group, the time of its last answer
 	silence []time.Duration // by group, the longest time between two answers
 	errors  map[string]int64
-	example map[string]string // by command, an error
+	example map[string]string // by command, an error: a failure of its code, if it had one
 	served  map[string]bool   // the commands that had another answer
 }
 
@@ -48,8 +46,10 @@ func (s service) note(a *workload.Attempt, group int) {
 	s.last[group] = a.Return
 	if text, isError := strings.CutPrefix(a.Reply, "-"); isError && !json.Valid([]byte(a.Reply)) {
 		s.errors[a.Command]++
-		s.example[a.Command] = text
-	} else {
+		if !strings.HasPrefix(s.example[a.Command], resp.CodeFailed) {
+			s.example[a.Command] = text
+		}
+	} else if !strings.HasPrefix(a.Command, "TICKET ") && !strings.HasPrefix(a.Command, "SESSION.") { // which no machine runs
 		s.served[a.Command] = true
 	}
 }
@@ -64,8 +64,9 @@ func (s service) conclude(end time.Duration, r *load.Report) {
 			r.Examples = append(r.Examples, fmt.Sprintf("group %d stopped answering for %.1f s", group, longest.Seconds()))
 		}
 	}
+	// Among many keys, a right command may meet only its own errors, as a debit does on empty accounts.
 	for _, command := range slices.Sorted(maps.Keys(s.errors)) {
-		if count := s.errors[command]; !s.served[command] && (count >= fewestErrors || len(s.served) == 0) {
+		if count := s.errors[command]; !s.served[command] && (strings.HasPrefix(s.example[command], resp.CodeFailed) || len(s.served) == 0) {
 			r.Errors += count
 			r.Examples = append(r.Examples, fmt.Sprintf("%s got only errors, such as: %s", command, s.example[command]))
 		}

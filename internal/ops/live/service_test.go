@@ -19,7 +19,7 @@ func TestOnlyAClusterThatServedPasses(t *testing.T) {
 		"all is answered":     {":1", 0, 0, "pass"},
 		"a negative number":   {"-1", 0, 0, "pass"},
 		"a short outage":      {":1", 10, 13, "pass"},
-		"only errors":         {"-ERR no such account", 0, 0, "incomplete"},
+		"its own errors":      {"-ERR no such account", 0, 0, "pass"},
 		"only failures":       {failure, 0, 0, "incomplete"},
 		"down at the end":     {":1", 18, 25, "incomplete"},
 		"down for most of it": {":1", 2, 24, "incomplete"},
@@ -40,5 +40,16 @@ func TestOnlyAClusterThatServedPasses(t *testing.T) {
 		if report.Summarize(); report.Result != test.want {
 			t.Errorf("%s: %s, with %q", name, report.Result, report.Examples)
 		}
+	}
+}
+
+func TestAMachineThatGivesOnlyErrorsDoesNotPass(t *testing.T) {
+	s := newService(1, 0, 0)
+	s.note(&workload.Attempt{Command: "TICKET key:key", Reply: ":1", Outcome: workload.Answered, Return: time.Second}, 0)
+	s.note(&workload.Attempt{Command: "DEPOSIT", Reply: "-ERR no such account", Outcome: workload.Answered, Return: time.Second}, 0)
+	report := &load.Report{GapsMs: []float64{0}}
+	s.conclude(time.Second, report)
+	if report.Summarize(); report.Result != "incomplete" {
+		t.Error(report.Result)
 	}
 }
