@@ -1,12 +1,15 @@
 package resize_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/ops/cluster"
+	"instep/internal/selftest/known"
 )
 
 // requireShutOut requires that a machine which has left stops by itself, and that its folder gets and changes nothing.
@@ -27,6 +30,26 @@ func (f *fleet) requireShutOut(name, reason, password string) {
 
 const guardedGroup = "groups = 1\nreplicas = 3\nno_check = true\nno_copy = true\npassword = 'first'\n"
 
+func (f *fleet) repairThird() {
+	f.instep("set", "repair_after=3s").ends(0)
+	f.cutPower("m3")
+	f.eventually("m3 is forgotten", func() bool { return f.open("m1").WasRemoved("m3") && f.open("m2").WasRemoved("m3") })
+}
+
+func TestARepairEndsTheSecretByItself(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, guardedGroup)
+	f.join("m4")
+	f.repairThird()
+	wrong := errors.New("the removed machine's secret still works")
+	for end := time.Now().Add(15 * time.Second); wrong != nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if !f.open("m1").AcceptsDeparted() {
+			wrong = nil
+		}
+	}
+	known.Issue(t, "a-removed-machine-fetches-the-new-password", wrong)
+}
+
 func TestARemovedMachineKeepsNoPower(t *testing.T) {
 	t.Parallel()
 	for way, remove := range map[string]func(*fleet){
@@ -34,11 +57,7 @@ func TestARemovedMachineKeepsNoPower(t *testing.T) {
 			f.cutPower("m3")
 			f.requireSaid(f.instep("resize", "--add", "m4", "--remove", "m3").ends(0), "has a new secret")
 		},
-		"repair": func(f *fleet) {
-			f.instep("set", "repair_after=3s").ends(0)
-			f.cutPower("m3")
-			f.eventually("m3 is forgotten", func() bool { return f.open("m1").WasRemoved("m3") && f.open("m2").WasRemoved("m3") })
-		},
+		"repair": (*fleet).repairThird,
 	} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
