@@ -9,3 +9,5 @@
 **Fix.** Before the boot, the host writes and removes a file beside each note that it will change. A disk that fails between the two moments still has the old effect, and loses nothing: the copy starts once that is mended.
 
 **Test.** `TestACopyThatCannotRetireItsOriginalDoesNotBoot` in `ops/cluster`, which failed before.
+
+**Since then.** 5f2cc6b6 replaced this mechanism by `retire` and `adopt`, and deleted that test. `TestACopyOfAFolderThatWasNotRetiredCannotTakeItsPlace` and `TestARetiredFolderIsTakenBackOnlyOnPurpose` test the new one.

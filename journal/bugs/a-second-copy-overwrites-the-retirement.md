@@ -9,3 +9,5 @@
 **Fix.** A host follows the notes to their end. That folder is the one with which it compares its log, and which it retires.
 
 **Test.** `TestOfSeveralCopiesOnlyOneStarts` in `ops/cluster`, which failed before.
+
+**Since then.** 5f2cc6b6 replaced this mechanism by `retire` and `adopt`, and deleted that test. `TestACopyOfAFolderThatWasNotRetiredCannotTakeItsPlace` and `TestARetiredFolderIsTakenBackOnlyOnPurpose` test the new one.

@@ -9,3 +9,5 @@
 **Fix.** A note has the path with its links resolved, and folders are compared as files.
 
 **Test.** `TestALinkThatIsPointedAtACopyDoesNotHideTheOriginal` in `ops/cluster`, which failed before.
+
+**Since then.** 5f2cc6b6 replaced this mechanism by `retire` and `adopt`, and deleted that test. No successor points a link at a copy.

@@ -13,3 +13,5 @@ Found by an independent tester (a model) of [the eras](trust-is-ordered-by-a-clo
 
 **Cost.** The operator must empty a disk first. The tool sees the nodes' terms and not those of their logs, so it also refuses where interrupted runs have left unrelated eras on one history,
 or where a node has only missed two runs.
+
+**Since then.** e50cc4a2 gave each run of `trust` an incarnation, and deleted a test that is named here. `TestErasAreOneHistoryIfEachFollowsTheOneBefore` and `TestEachTrustFollowsWhatItKnowsOf` test the new rule.

@@ -20,3 +20,5 @@ That covers every write, with `ONCE` or without, since the block has all of `Cha
 
 **Cost.** The store's generated Go is the same. A scratch variable in `Change`, or a read of `applied`, now needs the mark.
 Whoever marks a variable, or changes one elsewhere than in `Change`, has changed the protocol, and must carry it in snapshots and backups. A copy of an earlier release's store has no marks, and is not refused.
+
+**Since then.** 6d4f91ba made commands give their effects in place of assigning to variables, and deleted both tests.

@@ -17,3 +17,5 @@ A first version went back to the parent only if some node was still in it. The t
 Without lost disks, the model passed two of the planted mistakes.
 
 **Cost.** One flush of the folder for each group. A node that took an unfinished run's order, and is away for the next, stays out until its disk is emptied.
+
+**Since then.** e50cc4a2 gave each run of `trust` an incarnation, and deleted a test that is named here. `TestErasAreOneHistoryIfEachFollowsTheOneBefore` and `TestEachTrustFollowsWhatItKnowsOf` test the new rule.

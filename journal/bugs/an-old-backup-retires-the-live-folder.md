@@ -9,3 +9,5 @@
 **Fix.** A copy takes over only if its log has the block that the original's receipt names, or with `--revive`. It must find that very block: a log that is merely longer may have forked.
 
 **Test.** `TestAnOldCopyDoesNotRetireItsOriginal` in `ops/cluster`, which failed before.
+
+**Since then.** 5f2cc6b6 replaced this mechanism by `retire` and `adopt`, and deleted that test. `TestACopyOfAFolderThatWasNotRetiredCannotTakeItsPlace` and `TestARetiredFolderIsTakenBackOnlyOnPurpose` test the new one.

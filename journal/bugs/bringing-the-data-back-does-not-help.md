@@ -9,3 +9,5 @@
 **Fix.** A retired folder is judged like any copy: it starts if its log has its successor's last flush. If the successor is gone, nothing can show that, and the refusal names the note to delete.
 
 **Test.** `TestARetiredFolderStartsOnceItsDataIsBack` in `ops/cluster`, which failed before.
+
+**Since then.** 5f2cc6b6 replaced this mechanism by `retire` and `adopt`, and deleted that test. `TestACopyOfAFolderThatWasNotRetiredCannotTakeItsPlace` and `TestARetiredFolderIsTakenBackOnlyOnPurpose` test the new one.

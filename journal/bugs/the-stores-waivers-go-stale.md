@@ -14,3 +14,5 @@ After the last change of the store, the searches passed at `--effort 0.03` from 
 **Cost.** The store's own upgrades now rest wholly on the searches for violations, and on that reading. Before, about a quarter of the edits had to be seen. An edit of your own must still be seen.
 
 **What the test does not cover.** A violation in a mixed model, or a changed constant that no model shows. Those still need `-upgrades`.
+
+**Since then.** 0b38d713 replaced that test by `TestTheStoreAcceptsItsEditsSinceTheLastRelease`, which covers one release and not four.

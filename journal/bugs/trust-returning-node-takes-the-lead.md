@@ -17,3 +17,5 @@ and beyond the last that the folder gave. The first entry of the new leader is t
 At first, two runs that nothing connects were [ordered by the clock](trust-is-ordered-by-a-clock.md).
 
 **The tester's script** follows no redirect. In 1 of 56 runs without the trigger, its last `GET` got `MOVED`, as the lead went back to the first node, and it called that the bug.
+
+**Since then.** e50cc4a2 gave each run of `trust` an incarnation, and deleted a test that is named here. `TestErasAreOneHistoryIfEachFollowsTheOneBefore` and `TestEachTrustFollowsWhatItKnowsOf` test the new rule.
