@@ -169,7 +169,7 @@ func TestThroughTheProxyLibrariesApplyNothingTwiceOrOutOfOrder(t *testing.T) {
 		kills, pauses = 100, 20
 	}
 	c := up(t, design(t, "../designs/kv"), "--groups", "2", "--replicas", "3", "--unchecked")
-	addr := c.proxy(c.Nodes[0].Client)
+	addr := c.proxy(c.Nodes[0].Client, "--timeout", "1.5s")
 	l := &replyLedger{t: t, keys: map[string]*keyHistory{}, counts: map[string]map[string]int{"go-redis": {}}}
 	for library, words := range scripted {
 		t.Run("has "+library, func(t *testing.T) {

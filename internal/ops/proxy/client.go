@@ -28,6 +28,8 @@ const (
 	firstReplySize = 64 << 10
 
 	loginTimeout = 30 * time.Second
+	// stallTimeout is how long a client may be silent within a large request, while others are refused for lack of room.
+	stallTimeout = 20 * time.Second
 )
 
 // client is an application's connection.
@@ -99,7 +101,7 @@ func (c *client) Received(in []byte) (used int) {
 		if outcome == respio.Incomplete || outcome == respio.Complete && len(args) > 0 && !c.run(args) {
 			break
 		} else if outcome != respio.Complete {
-			c.reject(outcome)
+			c.reject(outcome, args)
 		}
 		used += n
 	}
@@ -111,13 +113,14 @@ func (c *client) Received(in []byte) (used int) {
 	return used
 }
 
-// reject refuses a command that cannot be read.
-func (c *client) reject(o respio.Outcome) {
+// reject refuses a command that cannot be read, given the words that could.
+func (c *client) reject(o respio.Outcome, first [][]byte) {
 	if o == respio.Malformed || !c.isKnown {
 		o = respio.Malformed
 		c.isEnding = true
-	} else if o == respio.RequestTooLarge && c.proxy.isClogged {
-		c.refuse(errNoRoom)
+	} else if o == respio.RequestTooLarge && c.proxy.isClogged && len(first) > 0 {
+		cmd, _ := c.proxy.declared(appendLower(nil, first[0]), first)
+		c.deny(cmd, errNoRoom)
 		return
 	}
 	c.refuse(o.Refusal())
@@ -302,7 +305,8 @@ func (p *proxy) tickClients() {
 			}
 			c.owed[0].expire()
 		}
-		if !c.isKnown && now > c.heard+loginTimeout || p.isStopping && c.mayBeLetGo() {
+		clogs := p.isClogged && c.Need > largeSize && !c.isPaused && now > c.heard+stallTimeout
+		if !c.isKnown && now > c.heard+loginTimeout || clogs || p.isStopping && c.mayBeLetGo() {
 			c.isEnding = true
 		}
 		c.advance()

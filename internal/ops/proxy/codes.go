@@ -12,7 +12,7 @@ import (
 
 // passingFaults begin the errors that say nothing of a command or its key.
 var passingFaults = []string{respio.ErrTimeout, respio.ErrInterrupted, respio.ErrDropped, respio.ErrAnswered,
-	errLate, errStopping, errDisabled, "ERR the node is overloaded", "ERR a restore is loading"}
+	errLate, errNoRoom, errStopping, errDisabled, "ERR the node is overloaded", "ERR a restore is loading"}
 
 // recode gives an error the code that the client gets.
 func (c *client) recode(effect effect, text string) string {

@@ -122,7 +122,7 @@ func (c *client) run(args [][]byte) (taken bool) {
 	}
 	switch {
 	case !isDeclared && respio.IsHTTP(name):
-		c.reject(respio.Malformed)
+		c.reject(respio.Malformed, nil)
 	case !isDeclared && own.run == nil:
 		p.isOutdated = true
 		c.refuse(respio.ErrUnknown(args[0]))

@@ -227,8 +227,13 @@ func TestUnfinishedRequestsAreBounded(t *testing.T) {
 	}
 	w.pass(tickEvery)
 	w.expect(w.connect(large+"add b 1\nget b\n"), "-"+errNoRoom, "+OK", bulk("1"))
+	w.expect(w.connect("*6\r\n"+bulk("once")+bulk("b")+bulk("id")+large[4:]), "-"+respio.LeftOpen(errNoRoom))
 	stalled[0].sever()
 	w.pass(2 * tickEvery)
+	w.expect(w.connect(large), "+OK")
+	w.connect(large[:100])
+	stalled[1].paused = true // or the world would offer its bytes again and again
+	w.pass(stallTimeout + 3*tickEvery)
 	w.expect(w.connect(large), "+OK")
 }
 
