@@ -8,8 +8,8 @@
 
 **Fix.** A model tries every order, so a late message can also arrive before anybody has sent the client anything new. `check` fails if a reply follows from a message that is taken then, after a different request ended with none.
 
-**Test.** `TestACheckFindsAReplyFromALateMessage`.
+**Test.** `TestACheckFindsAReplyFromALateMessage` and `TestALateMessageMayAnswerOnlyARetry`.
 
 **Not chosen.** A tag on each message would change the values that a design's guards and properties see.
 
-**Left.** A client whose requests are all alike, in their choices and their messages, is not caught: its next request looks like a retry.
+**Left.** A request that repeats the lost one's choices, or its number, counts as a retry, which that one's reply may answer.

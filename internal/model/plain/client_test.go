@@ -85,6 +85,15 @@ func TestACheckFindsAReplyFromALateMessage(t *testing.T) {
 	}
 }
 
+func TestALateMessageMayAnswerOnlyARetry(t *testing.T) {
+	for sent, want := range map[string]string{"self": "is reached on a late message", "id": "is reached on a late message", "m + 1": "ok: "} {
+		dir := algorithmIn(t, echoed("1", `ask: while (id < 2) { id := id + 1; asks := Append(asks, `+sent+`);
+    wait: either { await answers # <<>>; m := Head(answers); answers := Tail(answers) } or { skip } }`), "")
+		must(t, os.WriteFile(filepath.Join(dir, "M.cfg"), []byte("CONSTANT N = 2\nCHECK_DEADLOCK FALSE"), 0o600))
+		expect(t, want, checked(t, open(t, dir, client+"reply.'wait/1' = 'm'\n[mailbox.answers]\nkind = 'sequence'")).String())
+	}
+}
+
 func TestAClientWhoseNodeWouldLeaveItsModelIsRefused(t *testing.T) {
 	const send = "asks := Append(asks, n) }"
 	for _, c := range []struct{ locals, step, settings, want string }{

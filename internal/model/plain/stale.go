@@ -63,6 +63,9 @@ func (a *audit) naming(s ir.Stmt, at *path) []ir.Stmt {
 		return nil
 	}
 	message := &ir.Let{Name: &ir.Bound{Name: "message"}, Value: operation(ir.OpTuple, send.Args...)}
+	if ir.DependsOnlyOn(message.Value, a.process.Self) { // nothing marks such a request as a retry, so it differs from a lost one
+		message.Value = a.script().with("notes", whole(a.notes)).expr(`notes[self].sent \/ notes[self].lost # {}`)
+	}
 	at.errand.request = append(slices.Clip(at.errand.request), named(message.Name))
 	return []ir.Stmt{message}
 }
