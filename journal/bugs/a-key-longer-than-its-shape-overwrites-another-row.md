@@ -11,3 +11,4 @@
 **Test.** `TestTheLawsRefuseWhatAGroupWouldDoOtherwise`.
 
 **Left.** Nodes do not have the test, since a new one would then differ from an old replica. So a key whose length depends on the request is still cut if no example and no trial makes it too long. Rows that were overwritten stay lost.
+`TestANodeCutsNoKeyToItsShape` is expected to fail. A fix for nodes must wait for a level, which `Encode` cannot see.

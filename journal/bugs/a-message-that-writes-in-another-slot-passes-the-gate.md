@@ -13,3 +13,5 @@
 **What failed.** A configuration that replaces `MayRead` is refused by `build`, rightly. One that makes `RealSlots` depend on the step makes every invariant read the next state. So the checker adds the model's test to the nodes' own.
 
 **Cost.** Examples whose alarms use two keys need hash tags.
+
+**Open.** A message or an alarm that fails only on real values is still dropped uncounted. That needs a change of the library's steps, which was not tried. `TestAMessageThatFailsLeavesATrace` is expected to fail.

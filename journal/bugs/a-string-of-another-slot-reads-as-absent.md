@@ -22,3 +22,4 @@ The last row is two runs on a busy machine, before locks were heeded. The number
 A cold `build --emit` of the bank took 10.0 to 11.1 s, and 9.9 to 10.9 s before, in three runs each. Of the generated files, only the schema's hash of the sources differs.
 
 **Tests.** `TestAStringOfAnotherSlotIsNotRead` and `TestAStringOfTheSameSlotMayBeRead` in `selftest/machines`.
+`TestANodeReadsNoStringOfAnotherSlot` is expected to fail.
