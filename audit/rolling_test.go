@@ -31,7 +31,7 @@ func debitDesign(t *testing.T) string {
 		{"Commands.tla", "WriteReply(t, c) ==", debitOperator + "WriteReply(t, c) =="},
 		{"Commands.tla", "-> Counted(t, c)", "-> Counted(t, c)\n      [] c.op = \"debit\" -> Debited(t, c)"},
 		{"Commands.tla", `c.op = "decrby") /\ r.kind`, `c.op = "decrby" \/ c.op = "debit") /\ r.kind`},
-		{"Commands.tla", `NewCommands == <<"vouchers">>`, `NewCommands == <<"vouchers", "debit">>`},
+		{"Commands.tla", `NewCommands == <<>>`, `NewCommands == <<"debit">>`},
 	}...)
 }
 

@@ -123,7 +123,7 @@ syntax = "PART key:key"
 request = '[op |-> "part", key |-> key]'
 reads = true
 `+get)
-	edit(t, filepath.Join(dir, "Commands.tla"), `NewCommands == <<"vouchers">>`, `NewCommands == <<"vouchers", "share">>`)
+	edit(t, filepath.Join(dir, "Commands.tla"), `NewCommands == <<>>`, `NewCommands == <<"share">>`)
 	c := up(t, dir, "--unchecked", "--replicas", "3")
 	store := c.store()
 	eventually(t, "SHARE is enabled", func() bool { return store.Do(t.Context(), "share", "k", 1, 5, 1).Err() == nil })

@@ -246,7 +246,7 @@ func TestAHostStartsOnACopyOfItsDiskFromBeforeAnUpgrade(t *testing.T) {
 func withDebit(t *testing.T) string {
 	dir := design(t, "../designs/kv")
 	commands := filepath.Join(dir, "Commands.tla")
-	edit(t, commands, `NewCommands == <<"vouchers">>`, `NewCommands == <<"vouchers", "debit">>`)
+	edit(t, commands, `NewCommands == <<>>`, `NewCommands == <<"debit">>`)
 	edit(t, commands, "-> Counted(t, c)", `-> Counted(t, c) [] c.op = "debit" -> Counted(t, [c EXCEPT !.op = "decrby"])`)
 	edit(t, filepath.Join(dir, "Commands.tla"), `c.op = "decrby") /\ r.kind`, `c.op = "decrby" \/ c.op = "debit") /\ r.kind`)
 	edit(t, filepath.Join(dir, "Specification.tla"), `request.op = "decrby" ->`,

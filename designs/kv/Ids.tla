@@ -4,31 +4,49 @@
 (* seconds, or "@" and a Unix time.                                          *)
 (*                                                                           *)
 (* An alarm for each id would take several times the id's own memory. So an  *)
-(* id that has lapsed only counts as absent. One id in 64 has an alarm,      *)
+(* id that has lapsed only counts as absent. One id in 40 has an alarm,      *)
 (* which looks through some of the group's rows, and drops the lapsed ids.   *)
 EXTENDS StateMachine
 
-(* An id's row has its end, the digest of its command, and then the parts of its reply: none for OK, and one for a number. *)
-(* Stored rows go by the order of these kinds.                                                                            *)
+(* An id's row has its end, a short digest of its command, the parts of its reply, and a seal. Release 0.5.0 reads past the *)
+(* seal. It writes none, and only as many parts as the reply needs. Stored rows go by the order of these kinds.            *)
 LOCAL Kinds == <<"ok", "nil", "int", "bulk", "array", "list", "error">>
 LOCAL Memo == Int \X Int \X Nat \X Int \X STRING \X Seq(Seq(STRING))
 LOCAL EndAt(rows, place) == UnpackInt(Unpack(rows[place])[1])
+LOCAL Counts(s, place) == place \in DOMAIN s.rows /\ EndAt(s.rows, place) >= s.now
 
 (* What a repeat must say again, in 40 bits. *)
 Digest(c) ==
     IF c.op = "recall" THEN UnpackInt(c.args[3])
     ELSE Fingerprint(<<c.op, c.key, c.args[1], SubSeq(c.args, 3, Len(c.args))>>) \div (256 * 65536)
 
-PutId(c, end, reply) ==
-    Putting("rows", IdPlace(c),
-            CASE reply.kind = "ok"  -> Pack(<<PackInt(end), PackInt(Digest(c))>>)
-              [] reply.kind = "int" -> Pack(<<PackInt(end), PackInt(Digest(c)), PackInt(reply.n)>>)
-              [] OTHER -> Encode(<<end, Digest(c), CHOOSE i \in 1..Len(Kinds) : Kinds[i] = reply.kind, reply.n, reply.text, reply.items>>, Memo))
+(* Whoever chooses ids or commands can make that digest agree, and IdPlace too. So a seal has strong digests of both. *)
+LOCAL IdSeal(c) == SubSeq(Sha256(Pack(<<c.key, c.args[1]>>)), 1, 12)
+LOCAL CommandSeal(c) ==
+    IF c.op = "recall" THEN c.args[4] ELSE SubSeq(Sha256(Pack(<<c.op, c.key, c.args[1]>> \o SubSeq(c.args, 3, Len(c.args)))), 1, 16)
+LOCAL Contradicts(row, from, seal) == Len(Unpack(row)) = 7 /\ SubSeq(Unpack(row)[7], from, from + Len(seal) - 1) # seal
 
-IsRemembered(s, c) == LET place == IdPlace(c) IN place \in DOMAIN s.rows /\ EndAt(s.rows, place) >= s.now
-FirstDigest(s, c) == UnpackInt(Unpack(s.rows[IdPlace(c)])[2])
+(* An id whose place another has gets a spare one. *)
+LOCAL PlaceOf(s, c) ==
+    LET usual == IdPlace(c)
+        seal == IdSeal(c)
+        spare == Pack(<<IdTable, Unpack(usual)[2], "", seal>>)
+    IN IF Since(s, "_fixes") /\ (Counts(s, spare) \/ (Counts(s, usual) /\ Contradicts(s.rows[usual], 1, seal))) THEN spare ELSE usual
+
+PutId(s, c, end, reply) ==
+    LET memo == Encode(<<end, Digest(c), CHOOSE i \in 1..Len(Kinds) : Kinds[i] = reply.kind, reply.n, reply.text, reply.items>>, Memo)
+    IN Putting("rows", PlaceOf(s, c),
+               CASE Since(s, "_fixes") -> memo \o Pack(<<IdSeal(c) \o CommandSeal(c)>>)
+                 [] reply.kind = "ok"  -> Pack(<<PackInt(end), PackInt(Digest(c))>>)
+                 [] reply.kind = "int" -> Pack(<<PackInt(end), PackInt(Digest(c)), PackInt(reply.n)>>)
+                 [] OTHER              -> memo)
+
+IsRemembered(s, c) == Counts(s, PlaceOf(s, c))
+IsFirstCommand(s, c) ==
+    LET row == s.rows[PlaceOf(s, c)]
+    IN UnpackInt(Unpack(row)[2]) = Digest(c) /\ ~(Since(s, "_fixes") /\ Contradicts(row, 13, CommandSeal(c)))
 FirstReply(s, c) ==
-    LET row == s.rows[IdPlace(c)]
+    LET row == s.rows[PlaceOf(s, c)]
         memo == Decode(row, Memo)
     IN CASE Len(Unpack(row)) = 2 -> Ok
          [] Len(Unpack(row)) = 3 -> Number(UnpackInt(Unpack(row)[3]))
@@ -54,12 +72,12 @@ IsFirstAttempt(s, c) == Objection(s, c) = "" /\ ~IsRemembered(s, c)
 
 (* The reply to any other. *)
 Repeated(s, c) ==
-    CASE Objection(s, c) # ""          -> Failure(Objection(s, c))
-      [] FirstDigest(s, c) # Digest(c) -> Failure("IDREUSED the id was already used with another command")
-      [] OTHER                         -> FirstReply(s, c)
+    CASE Objection(s, c) # ""  -> Failure(Objection(s, c))
+      [] ~IsFirstCommand(s, c) -> Failure("IDREUSED the id was already used with another command")
+      [] OTHER                 -> FirstReply(s, c)
 
 (* While memory is full, this runs in place of a command with an id. *)
-AsRecall(c) == [c EXCEPT !.op = "recall", !.args = <<c.args[1], c.args[2], PackInt(Digest(c))>>]
+AsRecall(c) == [c EXCEPT !.op = "recall", !.args = <<c.args[1], c.args[2], PackInt(Digest(c)), CommandSeal(c)>>]
 Recall(s, c) == Does(IF IsFirstAttempt(s, c) THEN OutOfMemory ELSE Repeated(s, c), <<>>)
 
 (******************************** Forgetting *********************************)
@@ -70,19 +88,25 @@ LOCAL SweptBytes == 8 * AlarmBytes
 (* Many ids may end at once, and requests wait for alarms. So those are spread, to stand for about this many bytes a millisecond. *)
 LOCAL SweepPace == 256
 
-(* The effects that keep a first attempt's reply until the time `end`. *)
+(* The effects that keep a first attempt's reply until the time `end`. Its alarm comes within two more lifetimes. *)
+(* A row that is larger than AlarmBytes has only one alarm, so that is told to look through more.                *)
 Remember(s, c, end, reply) ==
-    LET put == PutId(c, end, reply)
+    LET put == PutId(s, c, end, reply)
         place == put.key
+        bytes == Size(place) + Size(put.value)
         lot == Fingerprint(place)
-        spread == Size(s.rows) \div (2 * SweepPace) + 1
+        paced == Size(s.rows) \div (2 * SweepPace) + 1
+        lifetime == IF end > s.now + 1000 THEN end - s.now ELSE 1000
+        spread == IF Since(s, "_fixes") /\ lifetime < paced THEN lifetime ELSE paced
         delay == spread + ((lot \div AlarmBytes) % spread)
+        shares == IF Since(s, "_fixes") /\ bytes > AlarmBytes THEN <<PackInt(bytes \div AlarmBytes)>> ELSE <<>>
     IN CASE ~Lasts(c) -> <<>>
-         [] lot % AlarmBytes >= Size(place) + Size(put.value) -> <<put>>
-         [] OTHER -> <<put, Alarm(end + delay, Cmd("forget", <<Unpack(place)[2], place>>))>>
+         [] lot % AlarmBytes >= bytes -> <<put>>
+         [] OTHER -> <<put, Alarm(end + delay, Cmd("forget", <<Unpack(place)[2], place>> \o shares))>>
 
 Forget(s, c) ==
-    LET pieces == Size(s.rows) \div SweptBytes + 1
+    LET shares == IF Since(s, "_fixes") /\ Len(c.args) > 1 THEN UnpackInt(c.args[2]) ELSE 1
+        pieces == Size(s.rows) \div (shares * SweptBytes) + 1
         piece == Bucket(s.rows, Fingerprint(<<c.args[1], s.now>>) % pieces, pieces)
         lapsed == InOrder({p \in {c.args[1]} : p \in DOMAIN s.rows /\ EndAt(s.rows, p) < s.now})
                   \o InOrder({p \in DOMAIN piece : TableOf(p) = IdTable /\ EndAt(piece, p) < s.now})

@@ -56,11 +56,11 @@ Request(c) ==
             [] OTHER                -> /\ truth' = true.state /\ wrong' = (ran.reply # true.reply) /\ UNCHANGED owed
                                        /\ firsts' = IF c.op = "transfer" THEN Noted(c, true.reply) ELSE firsts
 
-(* A transfer happens as its credit runs, or else as it is answered. The payee's group may not have noticed the time since before it began. *)
+(* A transfer happens as its credit runs, or else as it is answered. A leader of release 0.5.0 may not have noticed the time since before it began. *)
 Deliver(i) == \E lag \in 0..1 :
     LET m == UnderWay(state)[i]
         token == IF m.args[6] \in DOMAIN owed THEN m.args[6] ELSE LET parts == Unpack(m.args[6]) IN Pack(SubSeq(parts, 1, Len(parts) - 1))
-        answered == IF Since(state, "vouchers") THEN token ELSE m.args[6]
+        answered == IF Since(state, "_fixes") THEN token ELSE m.args[6]
         debt == owed[token]
         before == WithoutLapsed([state EXCEPT !.now = @ - lag], Keys(m))
         told == SelectSeq(Stepped(before, m).effects, LAMBDA e : e.space = "replies")
@@ -69,7 +69,7 @@ Deliver(i) == \E lag \in 0..1 :
         verdict == IF isCredit THEN UnderWay(did.state)[Len(Transit(did.state))].args[7] ELSE ResolvedTo(told[1]).text
         isNow == debt.reply = Null /\ (isCredit \/ told # <<>>)
         true == IF isNow THEN Happens(debt.request, verdict = StillLocked.text) ELSE [state |-> truth, reply |-> debt.reply]
-    IN /\ lag = 0 \/ (isCredit /\ debt.begun = 2)
+    IN /\ lag = 0 \/ (isCredit /\ debt.begun = 2 /\ ~Since(state, "_fixes"))
        /\ \A j \in 1..i - 1 : Unpack(Transit(state)[j])[1] # Unpack(Transit(state)[i])[1] \/ SlotOf(UnderWay(state)[j]) # SlotOf(m)
        /\ state' = [did.state EXCEPT !.now = state.now] /\ truth' = Aged(true.state, state') /\ UNCHANGED asks
        /\ firsts' = IF isNow THEN Noted(debt.request, true.reply) ELSE firsts
@@ -86,10 +86,10 @@ Forgotten ==
     IN {UnderWay(credited)[1] : credited \in {Delivered(s, 1).state : s \in {t \in asked : Transit(t) # <<>>}}}
 
 DeliverForgotten == \E m \in Forgotten :
-    Since(state, "vouchers") /\ wrong' = (Stepped(state, m) # Does(Ok, <<>>)) /\ UNCHANGED <<state, truth, asks, owed, missed, firsts>>
+    Since(state, "_fixes") /\ wrong' = (Stepped(state, m) # Does(Ok, <<>>)) /\ UNCHANGED <<state, truth, asks, owed, missed, firsts>>
 
 (* An upgrade is reversed, or made again once those clients have given up. Such a run has two requests fewer. *)
-Switch == \E lacks \in Arrears \ {state.lacks} :
+Switch == \E lacks \in (Arrears \cup {{"_fixes"}}) \ {state.lacks} :
     /\ asks' = (IF reversed THEN asks ELSE asks + 2) /\ asks' <= MostRequests
     /\ state' = [state EXCEPT !.lacks = lacks] /\ reversed' = TRUE /\ missed' = {} /\ UNCHANGED <<truth, owed, firsts, wrong>>
 

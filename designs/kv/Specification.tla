@@ -200,7 +200,7 @@ ONCE(s, request) ==
          [] request.args[1] = "" /\ lifetime # "0" -> Error("ERR id must have from 1 to 64 bytes")
          [] s.now > end -> Error("IDEXPIRED the id's time has passed: an earlier attempt may have taken effect")
          [] Kept!IsRemembered(s, request) ->
-                IF Kept!FirstDigest(s, request) = Kept!Digest(request) THEN Gives(s, Kept!FirstReply(s, request))
+                IF Kept!IsFirstCommand(s, request) THEN Gives(s, Kept!FirstReply(s, request))
                 ELSE Error("IDREUSED the id was already used with another command")
          [] (request.op # "transfer" /\ request.args[3] \in s.lacks) \/ ran.reply = SaysError("ERR unknown command") -> Error("ERR unknown command")
          [] puts # <<>> /\ Len(puts[1].key \o puts[1].value) > LongestRow -> Error("ERR the command was not run: it writes a row that is too large")

@@ -14,6 +14,7 @@
 EXTENDS Ids
 
 MostQueued == 1  \* debits of one payer. instep.toml sets it.
+LOCAL QueueBytes == 262144  \* about the most that they may take, since one step sends them all again
 
 (* Each message begins with a slip: the client's arguments, then when the transfer began, and the token of its reply. *)
 LOCAL Payee(slip) == slip[3]
@@ -39,7 +40,7 @@ LOCAL Keep(key, hold) ==
       [] hold.open > 0       -> <<Lock(key, Encode(hold, HoldShape)), Persist(key)>>
       [] OTHER               -> <<Unlock(key), Expire(key, hold.expiry)>>
 
-LOCAL Outlives(slip, hold) == hold.expiry # Never /\ hold.expiry < Begun(slip)
+LOCAL HasEndedBy(time, hold) == hold.expiry # Never /\ hold.expiry < time
 
 LOCAL InDoubt == "TRYAGAIN the key is in a transaction that has not ended"
 LOCAL NoCounter == "ERR value is not an integer or out of range"
@@ -68,12 +69,14 @@ LOCAL SendVouched(s, from, slip) ==
 
 (********************************* The payee *********************************)
 
-(* Its group may not have read a clock for a while, so the payer's time counts too. *)
+(* Only its own group's time ends a key. But a leader of release 0.5.0 gives a letter no time, and goes by the payer's. *)
 LOCAL Deposit(s, slip) ==
     LET to == Payee(slip)
         hold == HoldOn(s, to)
         old == Balance(s, to)
-    IN CASE Outlives(slip, hold) -> IF hold.open > 0 THEN Fails(InDoubt) ELSE Does(Ok, <<Erase(to), Store(to, slip[4])>>)
+    IN CASE HasEndedBy(IF Since(s, "_fixes") THEN s.now ELSE Begun(slip), hold) ->
+                IF hold.open > 0 THEN Fails(InDoubt) ELSE Does(Ok, <<Erase(to), Store(to, slip[4])>>)
+         [] "_room" \in s.lacks /\ to \notin DOMAIN s.strings -> Does(OutOfMemory, <<>>)
          [] ~IsInt(old)          -> Fails(NoCounter)
          [] AddFits(ToInt(old), Amount(slip))                 -> Does(Ok, <<Store(to, FromInt(ToInt(old) + Amount(slip)))>>)
          [] AddFits(ToInt(old) - hold.reserved, Amount(slip)) -> Fails(InDoubt)
@@ -87,10 +90,19 @@ LOCAL Credit(s, slip, from) ==
 
 LOCAL Withdraw(s, from, slip) == Store(from, FromInt(ToInt(s.strings[from]) - Amount(slip)))
 
+(* A refusal that an id does not remember. *)
+LOCAL IsPassing(s, reply) == reply.text = InDoubt \/ (reply = OutOfMemory /\ Since(s, "_fixes"))
+
+(* Debits that began together may be of one pipeline, so none passes another. *)
+LOCAL FollowsAQueued(s, from, slip, hold) == hold.queued > 0 /\ Since(s, "_fixes") /\ Begun(Debits!Get(s, <<from, hold.queued>>)) = Begun(slip)
+
+LOCAL IsQueueFull(s, from, slip, hold) ==
+    hold.queued >= MostQueued \/ (Since(s, "_fixes") /\ hold.queued * (Size(from) + Size(Pack(slip))) > QueueBytes)
+
 (* The transfer ends with what `did` says. *)
 LOCAL End(s, from, slip, hold, did) ==
     LET c == Cmd("transfer", <<from>> \o SubSeq(slip, 1, 4))
-        memo == IF did.reply.text = InDoubt /\ Lasts(c) THEN <<Dropping("rows", IdPlace(c))>>
+        memo == IF IsPassing(s, did.reply) /\ Lasts(c) THEN <<Dropping("rows", IdPlace(c))>>
                 ELSE Remember(s, c, IdEnd([now |-> Begun(slip)], c), did.reply)
     IN Does(did.reply, did.effects \o Keep(from, [hold EXCEPT !.open = @ - 1]) \o memo)
 
@@ -98,14 +110,15 @@ LOCAL Attempt(s, from, slip, hold) ==
     LET balance == Balance(s, from)
         Ends(did) == End(s, from, slip, hold, did)
         Awaits(next, effect) == Does(Pending(Token(slip)), Append(Keep(from, next), effect))
-    IN CASE Outlives(slip, hold)          -> Ends(Fails(InDoubt))
+        follows == FollowsAQueued(s, from, slip, hold)
+    IN CASE HasEndedBy(Begun(slip), hold) -> Ends(Fails(InDoubt))
          [] ~IsInt(balance)               -> Ends(Fails(NoCounter))
-         [] ToInt(balance) < Amount(slip) -> Ends(Fails("NOFUNDS the account has less than that"))
-         [] ToInt(balance) - hold.reserved < Amount(slip) ->
-                IF hold.queued >= MostQueued THEN Ends(Fails(InDoubt))
+         [] ~follows /\ ToInt(balance) < Amount(slip) -> Ends(Fails("NOFUNDS the account has less than that"))
+         [] follows \/ ToInt(balance) - hold.reserved < Amount(slip) ->
+                IF IsQueueFull(s, from, slip, hold) THEN Ends(Fails(InDoubt))
                 ELSE Awaits([hold EXCEPT !.queued = @ + 1], Debits!Put(<<from, hold.queued + 1>>, slip))
          [] ClusterSlot(Payee(slip)) # ClusterSlot(from) ->
-                IF Since(s, "vouchers") /\ MayBeVouched(slip)
+                IF Since(s, "_fixes") /\ MayBeVouched(slip)
                 THEN Does(Pending(Token(slip)), Keep(from, [hold EXCEPT !.reserved = @ + Amount(slip)]) \o SendVouched(s, from, slip))
                 ELSE Awaits([hold EXCEPT !.reserved = @ + Amount(slip)], Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(slip, from))))
          [] OTHER -> LET did == Deposit(s, slip)
@@ -114,11 +127,11 @@ LOCAL Attempt(s, from, slip, hold) ==
 (* While the transfer is under way, its id lasts for ever, and makes a repeat wait for the same reply. *)
 LOCAL Begin(s, c) ==
     LET hold == HoldOn(s, c.key)
-        slip == c.args \o <<PackInt(s.now), IF Since(s, "vouchers") THEN DatedToken(s, c.key, hold) ELSE Pack(<<c.key, PackInt(hold.serial)>>)>>
+        slip == c.args \o <<PackInt(s.now), IF Since(s, "_fixes") THEN DatedToken(s, c.key, hold) ELSE Pack(<<c.key, PackInt(hold.serial)>>)>>
         did == Attempt(s, c.key, slip, [hold EXCEPT !.open = @ + 1, !.serial = @ + 1])
     IN CASE c.key = Payee(c.args)            -> Fails("ERR the two accounts are the same")
          [] ~IsFirstAttempt(s, c)            -> Does(Repeated(s, c), <<>>)
-         [] IsPending(did.reply) /\ Lasts(c) -> Does(did.reply, Append(did.effects, PutId(c, 2000 * LastSecond, did.reply)))
+         [] IsPending(did.reply) /\ Lasts(c) -> Does(did.reply, Append(did.effects, PutId(s, c, 2000 * LastSecond, did.reply)))
          [] OTHER                            -> did
 
 LOCAL Settle(s, from, slip, refusal) ==
@@ -142,7 +155,7 @@ LOCAL Redeem(s, from, sent, refusal) ==
 TransferStep(s, c) ==
     CASE c.op = "transfer"        -> Begin(s, c)
       [] c.op = "transfer.credit" -> Credit(s, SlipOf(c), c.args[7])
-      [] c.op = "transfer.settle" -> IF Since(s, "vouchers") THEN Redeem(s, c.key, SlipOf(c), c.args[7])
+      [] c.op = "transfer.settle" -> IF Since(s, "_fixes") THEN Redeem(s, c.key, SlipOf(c), c.args[7])
                                      ELSE Answered(c.args, Settle(s, c.key, SlipOf(c), c.args[7]))
       [] c.op = "transfer.retry"  -> Answered(c.args, Attempt(s, c.key, c.args, HoldOn(s, c.key)))
 =============================================================================

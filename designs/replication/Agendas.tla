@@ -52,13 +52,16 @@ MostToSweep(elapsed, isAlone, commands) == IF isAlone THEN MostSwept ELSE Min(Sw
         };
     }
 
-    \* Each alarm runs at its own time, so `now` never passes one that has not rung. Nothing happens to a restore's partial data.
+    \* Each alarm runs at its own time. Commands must also see those rung that these set, so their entry makes further passes.
+    \* Nothing happens to a restore's partial data.
     macro Advance(time, isAlone, commands) {
-        if (IsOverdue(ringing, time) /\ ~restore.loading) {
-            for (rung \in 1..MostToRing(ringing, time, isAlone)) { if (IsOverdue(ringing, time)) { RingFirst(); }; };
+        for (pass \in 0..(IF isAlone \/ ~HasFixes(level) THEN 0 ELSE 3)) {
+            if (IsOverdue(ringing, time) /\ ~restore.loading) {
+                for (rung \in 1..MostToRing(ringing, time, isAlone) * 8 ^ pass) { if (IsOverdue(ringing, time)) { RingFirst(); }; };
+            };
         };
         with (most = MostToSweep(time - now, isAlone, commands)) {
-            now := Max(now, IF IsOverdue(ringing, time) THEN Soonest(ringing)[1] ELSE time);
+            if (~restore.loading \/ ~HasFixes(level)) { now := Max(now, UpToAlarm(ringing, time)); };
             if (IsOverdue(expiring, now) /\ ~restore.loading) {
                 for (swept \in 1..most) { if (IsOverdue(expiring, now)) { SweepFirst(); }; };
             };

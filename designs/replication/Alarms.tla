@@ -18,15 +18,23 @@ RECURSIVE AreMoreOverdue(_, _, _)
 AreMoreOverdue(agenda, time, n) ==
     IF ~IsOverdue(agenda, time) THEN FALSE ELSE IF n = 0 THEN TRUE ELSE AreMoreOverdue(agenda \ {Soonest(agenda)}, time, n - 1)
 
-(* A leader makes requests wait while too many alarms are due. But it cannot see those of the entries that it has yet to apply. *)
+(* A leader makes requests and letters wait while many alarms are due, or one so old that it may set many more that are. *)
+IsBacklogged(agenda, time) == IsOverdue(agenda, time - ClockSlack) \/ AreMoreOverdue(agenda, time, MostRung)
+
+(* The group's time passes no alarm that has not rung. *)
+UpToAlarm(agenda, time) == IF IsOverdue(agenda, time) THEN Soonest(agenda)[1] ELSE time
+
+(* A leader cannot see the alarms of the entries that it has yet to apply. *)
 MostToRing(agenda, time, isAlone) ==
     IF isAlone \/ ~AreMoreOverdue(agenda, time, MostRung) THEN MostRung ELSE Cardinality({item \in agenda : item[1] < time})
 
-(* An alarm of an op that the design no longer has runs as one that it never had. *)
+(* An alarm of an op that the design no longer has is dropped. Release 0.5.0 runs it as an op that it never had. *)
 AlarmCommand(place) ==
     LET parts == Unpack(place)
     IN [op |-> IF parts[3] \in AlarmOps THEN CHOOSE op \in AlarmOps : op = parts[3] ELSE "_alarm",
         key |-> parts[2], args |-> SubSeq(parts, 4, Len(parts)), id |-> "", ticket |-> 0]
 
-Rung(s, place) == <<Dropping("rows", place)>> \o Stepped(s, AlarmCommand(place)).effects
+Rung(s, place) ==
+    LET c == AlarmCommand(place)
+    IN <<Dropping("rows", place)>> \o IF c.op = "_alarm" /\ Since(s, "_fixes") THEN <<>> ELSE Stepped(s, c).effects
 =============================================================================

@@ -1,8 +1,8 @@
 ------------------------------ MODULE Applying ------------------------------
 (* Entries are committed, and then run against the table.                    *)
-EXTENDS Entries, Locking
+EXTENDS Entries, Locking, Upgrade
 
-Remembered(id, r) == 128 + Size(id) + Size(r.text)
+Remembered(id, r, level) == 128 + Size(id) + Size(r.text) + IF HasFixes(level) THEN ItemBytes(r) ELSE 0
 
 (*
 --mpcal Applying {
@@ -52,7 +52,7 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
             replies := (c.id :> r) @@ replies;
             asked := (c.id :> Asked(c)) @@ asked;
             ids := LogAppend(ids, c.id);
-            onceBytes := onceBytes + Remembered(c.id, r);
+            onceBytes := onceBytes + Remembered(c.id, r, level);
         };
     }
 
@@ -62,7 +62,7 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
             SweepNamed(c);
             with (did = Requested(StateLacking(table, rows, now, Lacking(level)), c)) {
                 for (place \in 1..Len(did.effects)) { with (effect = did.effects[place]) { Effect(effect); }; };
-                if (IsPending(did.reply)) { Conclude(c, Unknown); Promise(did.reply.items[1][1]); }
+                if (IsPending(did.reply)) { Conclude(c, Unknown); Promise(c, did); }
                 else { Conclude(c, did.reply); Finish(did.reply); };
             };
         };
@@ -98,12 +98,12 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
         with (own = WaitingFor(writes, applied)) {
             for (i \in (IF own = 0 /\ e.cmd.op = "_time" THEN 2 ELSE 1)..(IF own > 0 THEN own ELSE Count(e))) {
                 with (more = IF own > 0 THEN Head(writes).more ELSE 0, c = IF own > 0 THEN Head(writes).cmd ELSE Command(e, i)) {
-                    if (own > 0 /\ c.op \in LockingOps) { Unclaim(c.key); };
+                    if (own > 0 /\ c.op \in LockingOps) { Unclaim(Head(writes), c); };
                     if (IsNumbered(c)) { RunNumbered(c); }
                     else if (IsQuery(c) \/ c.op = "refused") { Finish(Observed(table, rows, expiring, now, level, LogLast(ids), restore, c)); }
                     else if (c.op = "restore") {
                         if (MayRestore(table, rows, restore, c)) {
-                            Restore(c);
+                            Restore(c, IF e.cmd.op = "_time" THEN e.cmd.ticket ELSE 0);
                             Finish(Number(restore.loaded));
                         } else { Finish(NotRestored(c)); };
                     } else if (restore.loading) { Finish(IF c.id = "" THEN Loading ELSE Unknown); }  \* it may be in the backup
@@ -119,7 +119,11 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
 
     \* An older design could not read the entries of a level that is given up, so all that have been applied go.
     macro ChangeLevel(change) {
-        if (LevelAfter(level, change) # level) { level := LevelAfter(level, change); };
+        if (LevelAfter(level, change) # level) {
+            level := LevelAfter(level, change);
+            onceBytes := 0;
+            for (i \in LogBase(ids) + 1..LogLast(ids)) { onceBytes := onceBytes + Remembered(LogAt(ids, i), replies[LogAt(ids, i)], level); };
+        };
         if (change < 0) {
             if (level < SessionLevel) { EndSessions(); };
             mark := applied;
@@ -158,7 +162,7 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
 
     macro ForgetOldest() {
         with (id = LogAt(ids, LogBase(ids) + 1)) {
-            onceBytes := onceBytes - Remembered(id, replies[id]);
+            onceBytes := onceBytes - Remembered(id, replies[id], level);
             replies := Remove(replies, id);
             asked := Remove(asked, id);
             ids := LogDrop(ids, LogBase(ids) + 1);

@@ -54,6 +54,9 @@ Observed(t, rows, expiring, now, level, ticket, restore, c) ==
 MayRestore(t, rows, restore, c) == c.args[1] = restore.run \/ (c.key = "claim" /\ RecordCount(t, rows) = 0)
 NotRestored(c) == Failure(IF c.key = "claim" THEN "ERR the group has other data" ELSE "ERR the group is not being loaded by this restore")
 
+(* The time in a step's argument i, if it has one. *)
+TimeGiven(c, i) == IF Len(c.args) >= i /\ c.args[i] # "" THEN ToInt(c.args[i]) ELSE 0
+
 (* Bucket i of n of a table as it was. *)
 OldBucket(t, saved, added, i, n) == RemoveAll(Bucket(saved, i, n) @@ Bucket(t, i, n), DOMAIN Bucket(added, i, n))
 
@@ -199,22 +202,27 @@ Loaded(step, key, value) ==
         onceBytes := 0;
     }
 
-    macro Restore(c) {
-        if (c.args[1] # restore.run) { restore := [run |-> c.args[1], loading |-> TRUE, loaded |-> 0]; EndSessions(); }
-        else if (restore.loading) {
+    \* The claim takes the empty group back to before the backup's moment. Its time stands still until all alarms are loaded.
+    macro Restore(c, date) {
+        if (c.args[1] # restore.run) {
+            restore := [run |-> c.args[1], loading |-> TRUE, loaded |-> 0];
+            EndSessions();
+            if (HasFixes(level)) { now := TimeGiven(c, 2); };
+        } else if (restore.loading) {
             if (c.key \in {"load", "rows"} /\ ToInt(c.args[2]) = restore.loaded) {
                 for (i \in 2..Len(c.args) \div 2) { with (effect = Loaded(c.key, c.args[2 * i - 1], c.args[2 * i])) { Effect(effect); }; };
                 restore.loaded := restore.loaded + Len(c.args) \div 2 - 1;
             } else if (c.key = "messages") {
                 with (messages = [i \in 1..Len(c.args) \div 2 - 1 |-> c.args[2 * i + 2]]) {
                     if (ToInt(c.args[2]) = restore.loaded /\ AreRunnable(messages, level)) {
-                        for (i \in 1..Len(messages)) { RunMessage(messages[i]); };
+                        if (HasFixes(level)) { now := Max(now, UpToAlarm(ringing, date)); };
+                        for (i \in 1..Len(messages)) { RunMessage(messages[i], Lacking(level)); };
                         restore.loaded := restore.loaded + Len(messages);
                     };
                 };
             } else if (c.key = "finish") {
                 BeginEpoch(ToInt(c.args[2]));
-                if (Len(c.args) > 2 /\ c.args[3] # "") { now := Max(now, ToInt(c.args[3])); };
+                now := Max(now, IF HasFixes(level) THEN UpToAlarm(ringing, TimeGiven(c, 3)) ELSE TimeGiven(c, 3));
                 restore.loading := FALSE;
             } else if (c.key = "cancel" /\ restore.loaded = 0) { restore := NoRestore; };
         };

@@ -5,7 +5,7 @@
 EXTENDS Judging
 
 VARIABLES chosen, applied, rows, serving, toWrite, flying, receipts, filed, undated, log, table,
-          clients, locked, claims, writes, deferred, halted, yielding, promised
+          clients, locked, claims, writes, deferred, halted, yielding, promised, marks, parked, monitor
 
 Tally(n, name) == ValueOr(rows[n], Pack(<<name, "k">>), "")
 
@@ -34,10 +34,29 @@ LocksHide == \A n \in Node : \A r \in clients[n].replies : r.body # Bulk("hidden
 
 LocksFollowTheRows == \A n \in Node : locked[n] = LocksAmong(DOMAIN rows[n]) /\ DOMAIN promised[n] \subseteq locked[n]
 
+(* A node of release 0.5.0 breaks this. *)
+LocksSurviveSnapshots == InMixedModel \/ LocksFollowTheRows
+
 NobodyWaitsInVain ==
     \A n \in Node : /\ halted[n] = {deferred[n][i].conn : i \in DOMAIN deferred[n]}
                     /\ deferred[n] # <<>> => yielding[n] # {}
                     /\ (serving[n] /\ writes[n] = <<>>) => claims[n] = <<>>
+                    /\ (writes[n] = <<>> /\ promised[n] = <<>>) => marks[n] = <<>>
+
+(* Until a locking command is answered, no later request of its connection is taken for one of its other keys. *)
+NobodyOvertakes ==
+    InMixedModel \/ \A n \in Node :
+        LET Names(queue) == {<<queue[i].conn, queue[i].seq>> : i \in DOMAIN queue}
+            untaken == Names(deferred[n] \o parked[n] \o InOrder(clients[n].requests))
+        IN \A a \in UNION {Names(promised[n][t]) : t \in DOMAIN promised[n]} : \A b \in DOMAIN monitor.pending \ untaken :
+            LET first == monitor.pending[a].op IN (a[1] = b[1] /\ a[2] < b[2]) => monitor.pending[b].op.key \notin Keys(first) \ {first.key}
+
+(* Reads may not yet see what another node than the leader has applied. *)
+OnlyServersResolve ==
+    [][\A n \in Node : \A r \in clients'[n].replies \ clients[n].replies : \A t \in DOMAIN promised[n] : \A i \in DOMAIN promised[n][t] :
+        (promised[n][t][i].conn = r.conn /\ promised[n][t][i].seq = r.seq /\ IsResult(r.body)) => serving[n] \/ InMixedModel]_clients
+
+InstalledALock == \E n \in Node : LogBase(log'[n]) > applied[n] /\ LocksAmong(DOMAIN rows'[n]) # {}
 
 TurnsWereTaken == \E n \in Node : Len(deferred[n]) = 2 /\ deferred[n][2].body.op = "lock" /\ Cardinality(halted[n]) = 2
 WaitEnded == \E n \in Node : \E r \in clients[n].replies : r.body = StillLocked

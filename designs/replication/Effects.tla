@@ -15,7 +15,8 @@ Anywhere == -1
 MayRead(s, key) ==
     Assert(s.home = Anywhere \/ ~IsAway(key, s.home), "the command reads a key of another slot than its first key's; declare that argument as a key")
 
-(* `lacks` has the names in NewCommands that the group has not enabled, and `home` is the slot that may be read. *)
+(* `home` is the slot that may be read. `lacks` has the names in NewCommands that the group has not enabled. It also has *)
+(* "_fixes" while a node may run release 0.5.0, and "_room" for a message that came while the group refused writes.      *)
 StateLacking(strings, rows, now, lacks) == [strings |-> strings, rows |-> rows, now |-> now, lacks |-> lacks, home |-> Anywhere]
 MachineState(strings, rows, now) == StateLacking(strings, rows, now, {})
 

@@ -142,6 +142,7 @@ Marked(m) == IF m.type \in PieceTypes /\ ~InMixedModel THEN {[m EXCEPT !.once[1]
         idleTimer := stop.rests;
         overlapTimer := stop.overlaps;
         repollTimer := stop.repolls;
+        staleTimer := stop.stales;
         resendTimer := stop.reminders;
         wearyTimer := stop.wearies;
     }

@@ -26,7 +26,7 @@ OnSlot(store, request) ==
 (* A group whose memory is full may forget ids early, once they take over 64 KiB. Each takes at most 192 bytes and its reply. *)
 (* It may also settle a session for room, and a numbered write that it has refused passes over the numbers before it.       *)
 OnGroup(store, request) ==
-    LET mayForget == \E i \in DOMAIN store.used : Len(store.used) * (192 + Len(store.used[i].reply.text)) > 65536
+    LET mayForget == \E i \in DOMAIN store.used : Len(store.used) * (192 + Len(store.used[i].reply.text) + ItemBytes(store.used[i].reply)) > 65536
         tooOld == [state |-> store, reply |-> SaysError("ERR ticket too old: this request may or may not have been applied")]
         own == {store.sessions[i] : i \in {j \in DOMAIN store.sessions : store.sessions[j].name = request.id}}
     IN {Serve(store, request)} \cup
@@ -53,5 +53,5 @@ Arrivals(store, during) ==
     IN IF MessageOps = {} \/ store.beyond THEN <<>>
        ELSE Listed(Deliverable(store), Delivery) \o Listed(alarmed, LAMBDA slot : [slot |-> slot, outcomes |-> Sendings(slot)])
 
-NeverRan(text) == IsNotEnabled(SaysError(text))
+NeverRan(text) == IsNotEnabled(SaysError(text)) \/ text \in {ClocksDisagree.text, NotUnderOnce.text}
 =============================================================================

@@ -72,7 +72,7 @@ MostGetsAhead == 24
     macro Ride(r, c) {
         writes := Append(writes, [conn |-> r.conn, seq |-> r.seq, index |-> LogLast(log) + 1, cmd |-> c, more |-> 0]);
         if (c.op # SetOp) {
-            if (c.op \in LockingOps) { Claim(c.key); };
+            if (c.op \in LockingOps) { Claim(r, c); };
             if (c.op \in GrowingOps) { bulky := LogLast(log) + 1; }
             else if (bulky > applied) { owing := EntryBytes; }
             else if (~slim) { owing := owing + ReplyBytes(table, c); }
@@ -121,6 +121,12 @@ MostGetsAhead == 24
     macro Deny(r, failure, behind) {
         if (r.body.id = "" \/ IsNewId(r.body, replies, ids, restore, log, applied)) { QueueRefusal(r, failure, behind); }
         else { QueueRefusal(r, Unknown, Max(behind, LogLast(log))); };
+    }
+
+    \* The request cannot run for now.
+    macro PutOff(r, failure, behind) {
+        if (IsNumbered(r.body)) { with (refused = Refused(r.body, failure.text)) { GatherInSession(r, refused); }; }
+        else { with (told = Impatient(r.body, failure)) { QueueRefusal(r, told, behind); }; };
     }
 
     macro Pack() {
@@ -199,12 +205,10 @@ MostGetsAhead == 24
         if (r.conn \notin DOMAIN conns) { conns := (r.conn :> 0) @@ conns; };
         with (behind = conns[r.conn], noRoom = (pressure = MemoryFull \/ crowded # {}) /\ r.body.op # DeleteOp /\ r.body.op \notin FreeingOps) {
             if (behind = Barred) { Respond(r, Moved(leader)); }
-            else if (overdue # {} /\ r.body.op \notin LockingOps /\ BusyKeys(r.body, locked, claims) # {}) {
-                if (IsNumbered(r.body)) { with (refused = Refused(r.body, StillLocked.text)) { GatherInSession(r, refused); }; }
-                else { with (failure = Impatient(r.body)) { QueueRefusal(r, failure, behind); }; };
-            }
+            else if (overdue # {} /\ r.body.op \notin LockingOps /\ BusyKeys(r.body, locked, claims) # {}) { PutOff(r, StillLocked, behind); }
+            else if (doubted /\ stamp # NoStamp /\ NeedsTime(r.body.op, r.body.key) /\ ~IsRead(r.body)) { PutOff(r, ClocksDisagree, behind); }
             else if (/\ r.body.op = GetOp /\ (behind <= LogLast(log) \/ (words = <<>> /\ gathered = <<>>))
-                     /\ ~isFenced /\ slim /\ bulky <= applied /\ ~noRoom /\ ~holding /\ ~isWary
+                     /\ ~isFenced /\ slim /\ bulky <= applied /\ ~noRoom /\ ~holding /\ ~isWary /\ ~doubted
                      /\ LET c == AfterGets(requests, i, MostGetsAhead)
                         IN IsAlwaysLogged(c) /\ ~IsDisabled(c, logLevel) /\ (IsNumbered(c) => logLevel >= SessionLevel)) {
                 Ride(r, r.body);
@@ -215,6 +219,7 @@ MostGetsAhead == 24
             else if (IsNumbered(r.body) \/ ManagesSession(r.body)) { TakeInSession(r, behind, noRoom); }
             else if (IsDisabled(r.body, logLevel)) { Deny(r, NotEnabled, behind); }
             else if (Strays(r.body)) { Deny(r, CrossSlot, behind); }
+            else if (IsLockingOnce(r.body) /\ IsNewId(r.body, replies, ids, restore, log, applied)) { QueueRefusal(r, NotUnderOnce, behind); }
             else if (noRoom /\ r.body.op \in IdOps /\ r.body.id = "") {
                 with (recall = Recalling(r.body)) { Ride(r, recall); Gather(recall, isLast); };
                 conns[r.conn] := Max(behind, LogLast(log) + 1);
@@ -253,7 +258,7 @@ MostGetsAhead == 24
                     };
                 } else {
                     EndRun(requests, i - 1);
-                    with (isWary = locked # {} \/ claims # <<>> \/ yielding # {}) {
+                    with (isWary = locked # {} \/ marks # <<>> \/ yielding # {}) {
                         if (isWary) { Screen(r); };
                         if (r.conn \notin halted) { TakeOne(requests, i, r, isLast, isFenced, isWary); };
                     };

@@ -158,6 +158,9 @@ ReplicasAgree ==
     \A a, b \in {n \in Whole : onceBytes[n] <= OnceBytes} :
         (a < b /\ applied[a] = applied[b] /\ ~InMixedModel) => Replicated(a) = Replicated(b)
 
+(* Keep what you add in `rows`, or list its variable as one that a restore may lose. *)
+BackupsLeaveNothingOut == InMixedModel \/ \A n \in Node : DOMAIN Replicated(n) \subseteq RestoredVariables \cup RenewedVariables
+
 (******************************** Real runs **********************************)
 (* verify evaluates these on a running cluster. So they use no ghost, and      *)
 (* each looks at one entry of a log, or at the digest of a table.              *)

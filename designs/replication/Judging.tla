@@ -31,6 +31,7 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "reuse"  -> {[w EXCEPT !.key = "b"] : w \in session.identified}
          [] kind = "restore" -> RestoreSteps
          [] kind = "claim"  -> {Request("restore", <<"claim", "a">>)}
+         [] kind = "timed claim" -> {Request("restore", <<"claim", "a", "1">>)}
          [] kind = "finish" -> {Request("restore", <<"finish", "a", "1">>)}
          [] kind = "epoch"  -> Each({"restore"}, {"finish"} \X {"a"} \X {"0", "1", "3"})
          [] kind = "state"  -> {Request("state", <<"">>)}
@@ -46,6 +47,7 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "untimed finish" -> {Request("restore", <<"finish", "a", "1", "">>)}
          [] kind = "mail load" -> {Request("restore", <<"messages", "a", "0", "k", Pack(<<"hear", "k", "echo">>), "k", Pack(<<op, "k", "2">>)>>)
                                    : op \in {"hear", "no such op"}}
+         [] kind = "timed mail load" -> {Request("restore", <<"messages", "a", "0", "k", Pack(<<"lend", "k">>)>>)}
          [] kind = "routes" -> {Request("state", <<"routes">>)}
          [] kind = "hold"   -> {Request("backupHold", <<"">>)}
          [] kind = "cut"    -> {CutRequest(1)}
@@ -99,7 +101,7 @@ Judge(monitor, id, reply, session) ==
                                     ELSE Impossible(monitor)
          [] IsInterrupted(reply) -> IF ChangesNothing(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF ChangesNothing(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
-         [] reply = StillLocked  -> LinRefuse(monitor, id)
+         [] reply \in {StillLocked, ClocksDisagree} -> LinRefuse(monitor, id)
          \* One server has no messages, so it cannot tell what a pending reply comes to.
          [] request.op \in LockingOps -> IF session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
          [] reply = CrossSlot /\ SpansSlots(request) -> LinRefuse(monitor, id)
@@ -112,6 +114,10 @@ Abandoned(monitor, ids, session) ==
 (* All that a node stores is the group's, but for these. So a variable that you add must be in snapshots, or listed here. *)
 OwnVariables == {"term", "lineage", "blank", "log", "baseTerm", "sent", "slim", "expiring", "ringing", "locked"}
 Replicated(node) == RemoveAll(StoredVariables(node), OwnVariables)
+
+(* A backup has the first three of the group's variables, and a restore begins the others anew. *)
+RestoredVariables == {"table", "rows", "now"}
+RenewedVariables == {"applied", "level", "restore", "ids", "replies", "asked", "onceBytes", "sessions", "turns", "noteBytes"}
 
 (***************************** The committed log *****************************)
 
@@ -163,7 +169,9 @@ ServeLogged(store, c) ==
 
 ServeAll(store, commands, cut) ==
     IF commands = <<>> THEN store
-    ELSE ServeAll(IF IsBefore(Head(commands), cut) THEN store ELSE ServeLogged(store, Head(commands)), Tail(commands), cut)
+    ELSE LET first == Head(commands)
+             WithDate(c) == IF first.op = "_time" /\ c.op = "restore" THEN [c EXCEPT !.ticket = first.ticket] ELSE c
+         IN ServeAll(IF IsBefore(first, cut) THEN store ELSE ServeLogged(store, first), [i \in 1..Len(commands) - 1 |-> WithDate(commands[i + 1])], cut)
 
 Chosen(chosen, log, commit, term) ==
     IF Len(chosen) >= commit THEN chosen

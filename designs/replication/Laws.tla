@@ -80,7 +80,8 @@ AlarmLaws(s, c, ran) == [
 
 RequestLaws(s, c, ran) == [
     NoClientForgesAMessage |-> c.op \notin MessageOps,
-    LockingOpsAreListed |-> IF c.op \in LockingOps THEN LocksOf(ran.state) \subseteq LocksOf(s) \cup {c.key}
+    LockingOpsAreListed |-> IF c.op \in LockingOps /\ (IsLocked(s, c.key) \/ ~EndsAtOnce(c))
+                            THEN LocksOf(ran.state) \subseteq LocksOf(s) \cup {c.key}
                             ELSE LocksOf(ran.state) = LocksOf(s) /\ ~IsPending(ran.reply),
     OpsAreFree |-> ~IsReserved(c.op),
     \* Clients send a request again after these, so they are the library's to give.

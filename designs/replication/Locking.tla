@@ -13,16 +13,30 @@ Unkeyed == {"ticket", "scan", "state", "backup", "backupHold", "backupRelease", 
 
 IsBusy(key, locked, claims) == key \in locked \/ key \in DOMAIN claims
 
-(* Any word in the command's slot may be a key. *)
-BusyKeys(c, locked, claims) ==
-    LET count == IF c.op \in Unkeyed THEN 0 ELSE Words(c)
-    IN {Word(c, i) : i \in {j \in 1..count : IsBusy(Word(c, j), locked, claims) /\ ~IsAway(Word(c, j), ClusterSlot(c.key))}}
+KeysNamed(c) == IF c.op \in Unkeyed THEN {} ELSE AwaitedKeys(c)
+BusyKeys(c, locked, claims) == {key \in KeysNamed(c) : IsBusy(key, locked, claims) /\ ~IsAway(key, ClusterSlot(c.key))}
+
+(* A locking command's work may come in later entries, so it leaves marks that its connection's later requests wait for: *)
+(* "to" on its other keys until it is answered, and "from" on its own key until it has sent a message.                   *)
+KeyMark(conn, kind, key) == Pack(<<PackInt(conn), kind, key>>)
+KeyMarks(conn, kind, keys) == {KeyMark(conn, kind, key) : key \in keys}
+MarksLeftBy(conn, c, hasBegun) == KeyMarks(conn, "to", AwaitedKeys(c) \ {c.key}) \cup KeyMarks(conn, "from", IF hasBegun THEN {} ELSE {c.key})
+
+(* One that changes nothing only repeats another. *)
+HasBegun(effects) == effects = <<>> \/ \E i \in 1..Len(effects) : effects[i].space = "mail"
+
+(* The marks that a request may not pass. Messages keep their order, so it need not wait to send one to a key. *)
+(* The machine keeps the order of a key's locking commands that run with no letter between, as a batch's do.  *)
+MarksAhead(conn, c, ofBatch) ==
+    IF c.op \notin LockingOps THEN KeyMarks(conn, "to", KeysNamed(c))
+    ELSE KeyMarks(conn, "to", IF EndsAtOnce(c) THEN AwaitedKeys(c) ELSE {c.key})
+         \cup KeyMarks(conn, "from", AwaitedKeys(c) \ {c.key}) \cup {one \in KeyMarks(conn, "from", {c.key}) : one \notin ofBatch}
 
 (* Whether the command that is being applied has a request at this node. *)
 IsAwaited(writes, applied) == writes # <<>> /\ Head(writes).index = applied
 
 (* An earlier attempt with the same id may have run. *)
-Impatient(c) == IF c.id = "" /\ c.op \notin IdOps THEN StillLocked ELSE Unknown
+Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unknown
 
 (*
 --mpcal Locking {
@@ -32,13 +46,18 @@ Impatient(c) == IF c.id = "" /\ c.op \notin IdOps THEN StillLocked ELSE Unknown
 
         \* A leader's. For each key, how many locking commands it has logged and not applied.
         claims = <<>>,  \* @type: Bytes -> Int;
+        claimants = {},     \* their requests
+        \* How many commands have left each mark, and, only within Take, the marks of the batch.
+        marks = <<>>,   \* @type: Bytes -> Int;
+        batchMarks = {},
         deferred = <<>>,    \* requests that wait as if they were still in the port,
         halted = {},        \* their connections,
-        wanted = {},        \* and the keys that they wait for
-        yielding = {},      \* keys whose locking commands wait: the wanted ones, and those whose turn has just come
+        wanted = {},        \* the keys and marks that they wait for,
+        sought = {},        \* and also those that one has waited for, while it still waits for another
+        yielding = {},      \* keys whose locking commands wait: the sought ones, and those whose turn has just come
 
         \* The requests that wait for each token.
-        promised = <<>>,    \* @type: Bytes -> Seq({conn: Int, seq: Int});
+        promised = <<>>,    \* @type: Bytes -> Seq({conn: Int, seq: Int, marks: Set(Bytes)});
 
         \* The tokens and the deferred requests that were there a period ago, and the requests that wait no longer.
         oldTokens = {}, oldRequests = {}, overdue = {};
@@ -48,12 +67,37 @@ Impatient(c) == IF c.id = "" /\ c.op \notin IdOps THEN StillLocked ELSE Unknown
         if (e.kind = "put") { locked := locked \cup {Owner(e.key)}; } else { locked := locked \ {Owner(e.key)}; };
     }
 
-    macro Claim(key) {
-        claims := (key :> ValueOr(claims, key, 0) + 1) @@ claims;
+    macro CountUp(counts, key) {
+        counts := (key :> ValueOr(counts, key, 0) + 1) @@ counts;
     }
 
-    macro Unclaim(key) {
-        if (claims[key] = 1) { claims := Remove(claims, key); } else { claims[key] := @ - 1; };
+    macro CountDown(counts, key) {
+        if (counts[key] = 1) { counts := Remove(counts, key); } else { counts[key] := @ - 1; };
+    }
+
+    macro LeaveMarks(some) {
+        with (listed = InOrder(some)) { for (which \in 1..Len(listed)) { CountUp(marks, listed[which]); }; };
+    }
+
+    macro RemoveMarks(some) {
+        with (listed = InOrder(some)) { for (which \in 1..Len(listed)) { CountDown(marks, listed[which]); }; };
+    }
+
+    macro Claim(r, c) {
+        if (~EndsAtOnce(c) \/ IsBusy(c.key, locked, claims)) {
+            claimants := claimants \cup {<<r.conn, r.seq>>};
+            CountUp(claims, c.key);
+            LeaveMarks(MarksLeftBy(r.conn, c, FALSE));
+            batchMarks := batchMarks \cup {KeyMark(r.conn, "from", c.key)};
+        };
+    }
+
+    macro Unclaim(r, c) {
+        if (<<r.conn, r.seq>> \in claimants) {
+            claimants := claimants \ {<<r.conn, r.seq>>};
+            CountDown(claims, c.key);
+            RemoveMarks(MarksLeftBy(r.conn, c, FALSE));
+        };
     }
 
     macro Postpone(r) {
@@ -61,34 +105,49 @@ Impatient(c) == IF c.id = "" /\ c.op \notin IdOps THEN StillLocked ELSE Unknown
         halted := halted \cup {r.conn};
     }
 
-    \* The request is to be taken unless its connection is then halted.
+    macro WaitFor(r, obstacles) {
+        Postpone(r);
+        wanted := wanted \cup obstacles;
+        sought := sought \cup obstacles;
+    }
+
+    \* The request is to be taken unless its connection is then halted. Marks end by themselves, as Weary breaks promises.
     macro Screen(r) {
         if (r.conn \in halted) { Postpone(r); }
-        else if (<<r.conn, r.seq>> \notin overdue) {
-            if (r.body.op \in LockingOps) { if (r.body.key \in yielding) { Postpone(r); }; }
-            else {
-                with (busy = BusyKeys(r.body, locked, claims)) {
-                    if (busy # {}) { Postpone(r); wanted := wanted \cup busy; };
+        else {
+            with (ahead = {one \in MarksAhead(r.conn, r.body, batchMarks) : one \in DOMAIN marks}) {
+                if (ahead # {}) { WaitFor(r, ahead); }
+                else if (<<r.conn, r.seq>> \in overdue) { oldRequests := oldRequests \ {<<r.conn, r.seq>>}; }
+                else if (r.body.op \in LockingOps) { if (r.body.key \in yielding) { Postpone(r); }; }
+                else {
+                    with (busy = BusyKeys(r.body, locked, claims)) {
+                        if (busy # {}) {
+                            WaitFor(r, busy);
+                            sought := sought \cup {key \in KeysNamed(r.body) : key \in yielding};
+                        };
+                    };
                 };
             };
         };
     }
 
     macro EndScreening() {
-        if (wanted # {}) { yielding := yielding \cup wanted; };
+        if (sought # {}) { yielding := yielding \cup sought; };
         if (overdue # {}) { overdue := {}; };
+        if (batchMarks # {}) { batchMarks := {}; };
     }
 
     macro ClearDeferred() {
         deferred := <<>>;
         halted := {};
-        yielding := wanted;
+        yielding := sought;
+        sought := {};
         wanted := {};
     }
 
     macro Resume() {
         await yielding # {};
-        await yielding # wanted \/ overdue # {} \/ \E key \in wanted : ~IsBusy(key, locked, claims);
+        await yielding # sought \/ overdue # {} \/ \E key \in wanted : ~IsBusy(key, locked, claims) /\ key \notin DOMAIN marks;
         AwaitRoom();
         await parked = <<>>;
         with (requests = deferred) {
@@ -97,15 +156,20 @@ Impatient(c) == IF c.id = "" /\ c.op \notin IdOps THEN StillLocked ELSE Unknown
         };
     }
 
-    macro Promise(token) {
+    macro Promise(c, did) {
         if (IsAwaited(writes, applied)) {
-            promised := (token :> Append(ValueOr(promised, token, <<>>), [conn |-> Head(writes).conn, seq |-> Head(writes).seq])) @@ promised;
+            with (token = did.reply.items[1][1], left = MarksLeftBy(Head(writes).conn, c, HasBegun(did.effects))) {
+                LeaveMarks(left);
+                promised := (token :> Append(ValueOr(promised, token, <<>>), [conn |-> Head(writes).conn, seq |-> Head(writes).seq, marks |-> left])) @@ promised;
+            };
             writes := Tail(writes);
         };
     }
 
     macro Fulfil(token, answer) {
-        for (waiter \in 1..Len(promised[token])) { with (asker = promised[token][waiter]) { Respond(asker, answer); }; };
+        for (waiter \in 1..Len(promised[token])) {
+            with (asker = promised[token][waiter]) { Respond(asker, answer); RemoveMarks(asker.marks); };
+        };
         promised := Remove(promised, token);
         oldTokens := oldTokens \ {token};
     }
@@ -114,15 +178,15 @@ Impatient(c) == IF c.id = "" /\ c.op \notin IdOps THEN StillLocked ELSE Unknown
         with (given = InOrder(tokens)) { for (nth \in 1..Len(given)) { Fulfil(given[nth], Unknown); }; };
     }
 
-    \* Nobody waits for long on a group that is down.
+    \* Nobody waits for long on a group that is down. But a long pipeline may take its time, as long as it moves.
     macro Weary() {
         await deferred # <<>> \/ promised # <<>>;
         await Expired(weary);
         Restart(weary);
         BreakPromises(oldTokens);
         oldTokens := DOMAIN promised;
-        with (names = {<<deferred[i].conn, deferred[i].seq>> : i \in 1..Len(deferred)}) {
-            overdue := names \cap oldRequests;
+        with (names = {<<deferred[i].conn, deferred[i].seq>> : i \in 1..Len(deferred)}, moved = {name[1] : name \in oldRequests \ names}) {
+            overdue := {name \in names \cap oldRequests : name[1] \notin moved};
             oldRequests := names;
         };
     }

@@ -24,8 +24,12 @@ AlarmOps == Design!AlarmOps
 MessageOps == Design!MessageOps
 LockingOps == Design!LockingOps
 LaterOps == Design!LaterOps
+AwaitedKeys(c) == Design!AwaitedKeys(c)
+EndsAtOnce(c) == Design!EndsAtOnce(c)
 
 RowBytes == 1000    \* the most that a row takes with its key. instep.toml sets it, to what a restore can load.
+StringKeyBytes == 16384  \* and the most that a restore can load of a string
+StringBytes == 1048576
 
 Moved(node) == Reply("moved", node, "", <<>>)
 Unknown     == Failure("ERR outcome unknown: the write may still take effect")
@@ -36,11 +40,16 @@ IdReused    == Failure("ERR request id was already used with another command")
 NotEnabled  == Failure("ERR command is not enabled: not every replica knows it")
 Failed      == Failure("ERR the command was not run: its code in Commands.tla fails on this request")
 TooLarge    == Failure("ERR the command was not run: it writes a row that is too large")
+StringTooLong  == Failure("ERR the command was not run: it writes a string that is too long")
+ClocksDisagree == Failure("ERR the command was not run: too few of the group's clocks agree on the time")
+NotUnderOnce   == Failure("ERR the command was not run: ONCE cannot repeat the reply of one that may lock its key")
 StillLocked == Failure("TRYAGAIN the key is in a transaction that has not ended")
 CrossSlot   == Failure("CROSSSLOT the command writes a key in another slot than its first key's")
 
 (* What waits among the reads in place of a write that is to get this error. *)
 Refused(c, text) == [c EXCEPT !.op = "refused", !.args = <<text>>]
+
+ItemBytes(reply) == Size(Pack([i \in 1..Len(reply.items) |-> Pack(reply.items[i])]))
 
 (* What a retry must repeat. *)
 Asked(c) == Fingerprint(<<c.op, c.key, c.args>>)
@@ -65,8 +74,11 @@ Strays(c) ==
          [] c.op = DeleteOp -> \E i \in 1..Len(c.args) : IsAway(c.args[i], home)
          [] OTHER           -> FALSE
 
+(* An id is stored with its reply, which such a command may not have yet. *)
+IsLockingOnce(c) == c.op \in LockingOps /\ c.id # "" /\ c.ticket >= 0
+
 (* A leader that has room for a write, and has enabled it, puts it in the log. *)
-IsAlwaysLogged(c) == ~IsQuery(c) /\ c.op \notin {SetAllOp, DeleteOp, "backupHold", "backupRelease"}
+IsAlwaysLogged(c) == ~IsQuery(c) /\ c.op \notin {SetAllOp, DeleteOp, "backupHold", "backupRelease"} /\ ~IsLockingOnce(c)
 
 (* The key whose slot a row is in. *)
 Owner(place) == Unpack(place)[2]
@@ -76,10 +88,13 @@ IsAnswer(r) == Assert(r.kind \in {"ok", "nil", "int", "bulk", "array", "list", "
 
 DropsAnId(e) == e.kind = "drop" /\ e.space = "rows" /\ TableOf(e.key) = IdTable
 
-Permitted(did, home) ==
+IsUnloadable(e) == (Size(e.value) > StringBytes \/ Size(e.key) > StringKeyBytes) /\ e.space = "strings" /\ e.kind = "put"
+
+Permitted(did, home, boundsStrings) ==
     LET Any(Test(_)) == \E i \in 1..Len(did.effects) : Test(did.effects[i])
     IN IF Any(LAMBDA e : e.space \in {"strings", "rows"} /\ IsAway(IF e.space = "rows" THEN Owner(e.key) ELSE e.key, home) /\ ~DropsAnId(e)) THEN Does(CrossSlot, <<>>)
        ELSE IF Any(LAMBDA e : e.space # "strings" /\ Size(e.key) + Size(e.value) > RowBytes) THEN Does(TooLarge, <<>>)
+       ELSE IF boundsStrings /\ Any(IsUnloadable) THEN Does(StringTooLong, <<>>)
        ELSE CASE IsAnswer(did.reply) -> did
 
 AtHome(s, slot) == [strings |-> s.strings, rows |-> s.rows, now |-> s.now, lacks |-> s.lacks, home |-> slot]
@@ -89,7 +104,7 @@ StepOn(s, c) == CASE s.home >= Anywhere -> Step(s, c)
 QueryOn(s, c) == CASE s.home >= Anywhere -> Query(s, c)
 
 (* A command only gives a value, so one that fails has changed nothing. *)
-Stepped(s, c) == LET home == ClusterSlot(c.key) IN TryOr(Permitted(StepOn(AtHome(s, home), c), home), Does(Failed, <<>>))
+Stepped(s, c) == LET home == ClusterSlot(c.key) IN TryOr(Permitted(StepOn(AtHome(s, home), c), home, Since(s, "_fixes")), Does(Failed, <<>>))
 Requested(s, c) == IF c.op \in MessageOps THEN Fails("ERR the command was not run: only a message may have its op") ELSE Stepped(s, c)
 
 (* A read without a key is about the whole group. *)

@@ -15,9 +15,9 @@ Chore(op, key, args) == [op |-> op, key |-> key, args |-> args, id |-> "", ticke
 AreRunnable(messages, level) ==
     \A i \in 1..Len(messages) : \E op \in MessageOps : op = Unpack(messages[i])[1] /\ ~IsDisabled(Chore(op, "", <<>>), level)
 
-HasTimedMessage(parcels) ==
-    \E p \in 1..Len(parcels) :
-        LET messages == MessagesIn(parcels[p]) IN \E i \in 1..Len(messages) : CommandIn(messages[i], MessageOps).op \in TimedOps
+(* A letter's ticket is 1 if its group was refusing writes for lack of room. A machine may then turn a message back. *)
+LetterChore(g, parcels, isFull) == [Chore("_letter", PackInt(g), parcels) EXCEPT !.ticket = IF isFull THEN 1 ELSE 0]
+LackingFor(c, level) == IF c.ticket = 1 /\ HasFixes(level) THEN Lacking(level) \cup {"_room"} ELSE Lacking(level)
 
 (*
 --mpcal Posting {
@@ -113,41 +113,36 @@ HasTimedMessage(parcels) ==
             if (g \notin filed /\ room # MemoryFull /\ \A i \in 1..Len(parcels) : AreRunnable(MessagesIn(parcels[i]), logLevel)) {
                 AwaitRoom();
                 filed := filed \cup {g};
-                with (chore = Chore("_letter", PackInt(g), parcels)) {
-                    if (HasTimedMessage(parcels)) { DateLetter(chore); } else { LogLetter(chore); };
+                with (chore = LetterChore(g, parcels, pressure = MemoryFull \/ crowded # {}), own = wall[self]) {
+                    StampOrPoll(own);
+                    if (stamp = NoStamp) { undated := Append(undated, chore); } else { LogLetter(chore); };
                 };
             };
         };
     }
 
+    \* Any message may meet a deadline that has passed, so every letter has a time.
     macro LogLetter(letterChore) {
+        LogChore(Stamp(stamp, FALSE));
+        stamp := NoStamp;
         LogChore(letterChore);
         bulky := LogLast(log);
-    }
-
-    macro LogDated(datedChore, date) {
-        LogChore(Stamp(Max(date, now), FALSE));
-        LogLetter(datedChore);
         timed := LogLast(log);
     }
 
-    \* Timekeeping.tla has the rule.
-    macro DateLetter(timedChore) {
-        with (own = wall[self]) {
-            if (Trusted(own, vouched) = own) { LogDated(timedChore, own); }
-            else {
-                undated := Append(undated, timedChore);
-                Poll(own);
-            };
-        };
-    }
-
+    \* A letter cannot be refused, so it waits until the clocks agree.
     macro DateLetters() {
         await undated # <<>> /\ readings = <<>>;
         AwaitRoom();
         await joined <= applied;  \* or the level may be about to fall
-        with (own = wall[self]) { LogDated(Head(undated), Trusted(own, vouched)); };
-        undated := Tail(undated);
+        if (doubted) {
+            await parked = <<>>;
+            with (own = wall[self]) { Poll(own); };
+        } else {
+            StampAfterPoll();
+            LogLetter(Head(undated));
+            undated := Tail(undated);
+        };
     }
 
     macro Remind() {
@@ -165,10 +160,10 @@ HasTimedMessage(parcels) ==
         };
     }
 
-    macro RunMessage(message) {
+    macro RunMessage(message, missing) {
         with (command = CommandIn(message, MessageOps)) {
             SweepNamed(command);
-            with (effects = Stepped(StateLacking(table, rows, now, Lacking(level)), command).effects) {
+            with (effects = Stepped(StateLacking(table, rows, now, missing), command).effects) {
                 for (nth \in 1..Len(effects)) { with (effect = effects[nth]) { Effect(effect); }; };
             };
         };
@@ -182,7 +177,7 @@ HasTimedMessage(parcels) ==
                 for (p \in 1..Len(c.args)) {
                     if (IsFresh(rows, g, c.args[p])) {
                         RowEffects(Unwrapped(rows, g, c.args[p]));
-                        with (messages = MessagesIn(c.args[p])) { for (m \in 1..Len(messages)) { RunMessage(messages[m]); }; };
+                        with (messages = MessagesIn(c.args[p])) { for (m \in 1..Len(messages)) { RunMessage(messages[m], LackingFor(c, level)); }; };
                     };
                 };
                 if (serving) { mail := [to |-> g, body |-> Pack(<<ReceiptFor(c.args[Len(c.args)])>>)]; };

@@ -56,6 +56,7 @@ RefusalWaits(later, writes) ==
         for (i \in 1..WaitingFor(writes, Head(writes).index)) {
             with (q = Head(writes)) {
                 DropRequest(q, isLost);
+                Unclaim(q, q.cmd);
                 for (k \in 1..q.more) {
                     with (rider = [conn |-> Head(riders).conn, seq |-> Head(riders).seq, cmd |-> Head(riders).body]) { DropRequest(rider, isLost); };
                     riders := Tail(riders);

@@ -17,6 +17,7 @@ Overlaps == 0   \* and start a round before the last is confirmed
 Reminders == 0  \* and send its letters again
 Wearies == 0    \* and tire of waiting for locks
 Repolls == 0    \* and ask for the time again
+Stales == 0     \* and find its last poll too old
 
 (*
 --mpcal Replica {
@@ -86,6 +87,7 @@ Repolls == 0    \* and ask for the time again
         commit := Max(applied, LogBase(log));
         mark := commit;
         older := Cost(log, NoRemains, LogBase(log) + 1, applied);
+        locked := LocksAmong(DOMAIN rows);  \* release 0.5.0 stored it without the locks of a snapshot
         with (state = boot[self]) {
             if (state # "founded") { nonce := fresh; };
             if (state = "founded" \/ state = "intact") { BecomeSure(); }
@@ -135,6 +137,7 @@ Repolls == 0    \* and ask for the time again
         resendTimer = Reminders,
         wearyTimer = Wearies,
         repollTimer = Repolls,
+        staleTimer = Stales,
         paceTimer = Unlimited,
         walls = Clocks(Node),
 
@@ -182,6 +185,7 @@ Repolls == 0    \* and ask for the time again
         lapse     <- ref lapseTimer    via Timer,
         overlap   <- ref overlapTimer  via Timer,
         repoll    <- ref repollTimer   via Timer,
+        stale     <- ref staleTimer    via Timer,
         pace      <- ref paceTimer     via Timer,
         wall      <- ref walls[_]      via WallClock);
 

@@ -17,8 +17,8 @@ IdOps == {"link once"}
 Recalling(c) == [c EXCEPT !.op = "recall"]
 GrowingOps == {"follow"}
 OneKeyOps == {"link"}
-TimedOps == {"lease", "remind", "time", "lend"}
-AlarmOps == {"del"}
+TimedOps == {"lease", "remind", "time", "lend", "nag", "snooze"}
+AlarmOps == {"del", "snooze"}
 LaterOps == {"link"}
 
 IsRead(c) == c.op \in {"get", "mget", "time", "dbsize"}
@@ -46,7 +46,8 @@ Keep(s, name, c) == LET place == Pack(<<name, c.key>>)
                     IN Putting("rows", place, (IF place \in DOMAIN s.rows THEN s.rows[place] ELSE "") \o c.args[1])
 
 (* `lock` gives its key a value that nobody may see or change, until `free` has come by way of its argument. *)
-LockingOps == {"lock"}
+LockingOps == {"lock", "poke"}
+EndsAtOnce(c) == c.op = "poke"
 Hide(s, c) == Does(Pending(c.key), IF IsLocked(s, c.key) THEN <<>>
                                    ELSE <<Lock(c.key, ""), Store(c.key, "hidden"), Send(Cmd("free", <<c.args[1], c.key>>))>>)
 Free(s, c) == Does(Ok, IF c.key # c.args[1] THEN <<Send(Cmd("free", <<c.args[1], c.args[1]>>))>>
@@ -62,6 +63,8 @@ Step(s, c) ==
          [] c.op = "setif"  -> SetIf(old, c)
          [] c.op \in {"lease", "lend"} -> Until(Expire(c.key, s.now + 1))
          [] c.op = "remind" -> Until(Alarm(s.now + 1, Cmd("del", <<c.key>>)))
+         [] c.op = "nag"    -> Until(Alarm(s.now + 1, Cmd("snooze", <<c.key>>)))
+         [] c.op = "snooze" -> Does(Ok, <<Alarm(s.now, Cmd("del", <<c.key>>))>>)
          [] c.op = "link"   -> Does(Ok, <<Links!Put(c.key, c.args[1])>>)
          [] c.op = "unlink" -> Does(Ok, <<Links!Drop(c.key), Dropping("rows", Pack(<<IdTable, "far">>))>>)
          [] c.op \in {"link once", "recall"} /\ Links!Has(s, c.key) -> Does(Ok, <<>>)
@@ -72,6 +75,7 @@ Step(s, c) ==
          [] c.op = "tell"   -> Does(Ok, <<Keep(s, "told", c)>> \o [i \in 1..Len(c.args) - 1 |-> Send(Cmd("hear", <<c.args[i + 1], c.args[1]>>))])
          [] c.op = "offer"  -> Does(Ok, <<Send(Cmd("lend", <<c.key>>))>>)
          [] c.op = "lock"   -> Hide(s, c)
+         [] c.op = "poke"   -> Does(Ok, <<>>)
          [] c.op = "free"   -> Free(s, c)
          [] c.op = "hear"   -> Does(Ok, <<Keep(s, "heard", c)>> \o IF c.args[1] = "echo" THEN <<Send(Cmd("hear", <<c.key, "">>))>> ELSE <<>>)
          [] OTHER           -> Fails("ERR unknown command")

@@ -20,7 +20,7 @@ ExamplesOf(kind, client, i, mark) ==
     LET follows == Each({"follow"}, {"k", "b"} \X {mark})
     IN CASE kind = "link"   -> {Request("link", <<"k", "c">>)}
          [] kind = "follow" -> {Request("follow", <<"k", mark>>)}
-         [] kind \in {"lease", "remind", "time", "offer", "link once", "unlink"} -> {Request(kind, <<"k">>)}
+         [] kind \in {"lease", "remind", "nag", "time", "offer", "link once", "unlink"} -> {Request(kind, <<"k">>)}
          [] kind = "lease b" -> {Request("lease", <<"b">>)}
          [] kind = "remind b" -> {Request("remind", <<"b">>)}
          [] kind = "link b" -> {Request("link", <<"b", "k">>)}
@@ -34,6 +34,10 @@ ExamplesOf(kind, client, i, mark) ==
          [] kind = "lock"   -> {Request("lock", <<"k", "k">>)}
          [] kind = "lock far" -> {Request("lock", <<"k", "far">>)}
          [] kind = "lock b" -> {Request("lock", <<"b", "far">>)}
+         [] kind = "lock by b" -> {Request("lock", <<"k", "b">>)}
+         [] kind = "lock b by k" -> {Request("lock", <<"b", "k">>)}
+         [] kind = "lock once" -> Identified({Request("lock", <<"k", "k">>)}, mark)
+         [] kind = "poke"   -> {Request("poke", <<"b", "c">>)}
          [] kind = "get b"  -> {Request("get", <<"b">>)}
          [] kind = "forge"  -> {Request("hear", <<"k", mark>>)}
          [] kind = "tell far" -> {Request("tell", <<"b", mark, "far">>)}

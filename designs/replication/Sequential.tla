@@ -36,7 +36,7 @@ Performed(s, c) ==
          IN [state |-> After(before, From(c, did.effects)), reply |-> did.reply]
 
 (* A leader knows only the locks of its own group. *)
-Waits(s, c) == LockingOps # {} /\ c.op \notin LockingOps /\ \E key \in Keys(c) : ClusterSlot(key) = ClusterSlot(c.key) /\ IsLocked(s, key)
+Waits(s, c) == LockingOps # {} /\ c.op \notin LockingOps /\ \E key \in AwaitedKeys(c) : ClusterSlot(key) = ClusterSlot(c.key) /\ IsLocked(s, key)
 
 AfterAlarm(s, place) == LET before == WithoutLapsed(s, Keys(AlarmCommand(place)))
                         IN After(before, From(AlarmCommand(place), Rung(before, place)))

@@ -1,7 +1,7 @@
 ------------------------------ MODULE Service -------------------------------
 (* One correct server: the commands of the design's Specification.tla, with  *)
 (* scans, sessions, request ids and backups. Nothing here is compiled.       *)
-EXTENDS Specification, Sequential
+EXTENDS Specification, Sequential, Upgrade
 
 ChangesNothing(request) == OnlyReads(request) \/ request.op \in {"ticket", "scan", "state", "backup"}
 
@@ -10,7 +10,7 @@ WithState(store, s) == [store EXCEPT !.data = s.strings, !.rows = s.rows, !.now 
 
 (* A command of the design's. *)
 Ran(store, request) ==
-    LET lacks == IF "lacks" \in DOMAIN request THEN request.lacks ELSE {}  \* see Histories.tla
+    LET lacks == IF "lacks" \in DOMAIN request THEN request.lacks ELSE Lacking(Level)  \* see Histories.tla
         ran == Specified(Swept([StateOf(store) EXCEPT !.lacks = lacks]), request)
     IN [state |-> WithState(store, ran.state), reply |-> IF IsPending(ran.reply) THEN Unknown ELSE ran.reply]
 
@@ -104,37 +104,42 @@ Records(store) == Cardinality(DOMAIN store.data) + Cardinality(DOMAIN store.rows
 (* In a model, no row has the place of a string's key. *)
 Contents(store) == store.data @@ store.rows
 
-(* A step of a restore, whose first argument names the run. *)
-RESTORE(store, step, words) ==
+(* A step of a restore, whose first argument names the run. `date` is the time of its entry. *)
+RESTORE(store, step, words, date) ==
     LET Becomes(next) == [state |-> next, reply |-> SaysInteger(next.loaded)]
         Fails(message) == [state |-> store, reply |-> SaysError(message)]
         pairs == SubSeq(words, 3, Len(words))
+        Given(i) == IF Len(words) = i /\ IsInt(words[i]) THEN ToInt(words[i]) ELSE 0
+        Towards(time) == Elapsed(StateOf(store), time, 0).now
     IN IF words[1] # store.run
        THEN IF step # "claim" THEN Fails("ERR the group is not being loaded by this restore")
             ELSE IF Records(store) > 0 THEN Fails("ERR the group has other data")
-            ELSE Becomes([store EXCEPT !.run = words[1], !.loading = TRUE, !.loaded = 0, !.sessions = <<>>])
+            ELSE Becomes([store EXCEPT !.run = words[1], !.loading = TRUE, !.loaded = 0, !.sessions = <<>>,
+                                       !.now = IF HasFixes(Level) THEN Given(2) ELSE @])
        ELSE CASE store.loading /\ step = "load" /\ words[2] = ToString(store.loaded) ->
                     Becomes([store EXCEPT !.data = WithPairs(@, pairs), !.loaded = @ + Len(pairs) \div 2])
               [] store.loading /\ step = "rows" /\ words[2] = ToString(store.loaded) ->
                     Becomes([store EXCEPT !.rows = WithRows(@, pairs), !.loaded = @ + Len(pairs) \div 2])
               [] store.loading /\ step = "messages" /\ words[2] = ToString(store.loaded)
                  /\ (\A i \in 1..Len(pairs) \div 2 : Unpack(pairs[2 * i])[1] \in MessageOps) ->
-                    Becomes([WithMessages(store, pairs) EXCEPT !.loaded = @ + Len(pairs) \div 2])
+                    Becomes([WithMessages([store EXCEPT !.now = Towards(date)], pairs) EXCEPT !.loaded = @ + Len(pairs) \div 2])
               [] store.loading /\ step = "finish" ->
                     Becomes([store EXCEPT !.loading = FALSE, !.used = <<>>,
-                                          !.now = IF Len(words) = 3 /\ IsInt(words[3]) /\ ToInt(words[3]) > @ THEN ToInt(words[3]) ELSE @,
+                                          !.now = IF HasFixes(Level) THEN Towards(Given(3)) ELSE IF Given(3) > @ THEN Given(3) ELSE @,
                                           !.epoch = IF ToInt(words[2]) > Ticket(store) THEN ToInt(words[2]) ELSE Ticket(store) + 1])
               [] store.loading /\ step = "cancel" /\ store.loaded = 0 -> Becomes([store EXCEPT !.run = "", !.loading = FALSE])
               [] OTHER -> Becomes(store)
 
 Later(store, time, isAlone) ==
     LET most == MostToRing(AgendaOf(AlarmTable, store.rows, DOMAIN store.rows), time, isAlone)
-    IN WithState(store, IF store.loading THEN Elapsed(StateOf(store), time, 0) ELSE Swept(Elapsed(StateOf(store), time, most)))
+    IN CASE ~store.loading  -> WithState(store, Swept(Elapsed(StateOf(store), time, IF isAlone \/ ~HasFixes(Level) THEN most ELSE 500 * most)))
+         [] HasFixes(Level) -> store
+         [] OTHER           -> WithState(store, Elapsed(StateOf(store), time, 0))
 
 (* Here a backup is one request, and its reply is all the data. *)
 Serve(store, request) ==
     LET Only(reply) == [state |-> store, reply |-> reply]
-    IN IF request.op = "restore" THEN RESTORE(store, request.key, request.args)
+    IN IF request.op = "restore" THEN RESTORE(store, request.key, request.args, request.ticket)
        ELSE IF request.op = "_time"
        THEN [state |-> Later(store, request.ticket, request.key = "alone"), reply |-> SaysOk]
        ELSE IF request.op = "state"

@@ -158,14 +158,19 @@ Earned(surcharge) == (1 - Min(surcharge, 1)) * WindowBytes - surcharge
         cursor := NoCursor;
     }
 
+    \* All rows of a snapshot go through here, so that the indexes follow them.
+    macro TakeRows(put, dropped) {
+        RescheduleAll(put, dropped);
+        locked := (locked \cup LocksAmong(DOMAIN put)) \ LocksAmong(dropped);
+        rows := put @@ rows;
+        rows := RemoveAll(rows, dropped);
+    }
+
     macro TakeChanges(m) {
         table := m.changed @@ table;
         slim := slim /\ IsSlim(m.changed);
         table := RemoveAll(table, m.gone);
-        RescheduleAll(m.changedRows, m.goneRows);
-        locked := (locked \cup LocksAmong(DOMAIN m.changedRows)) \ LocksAmong(m.goneRows);
-        rows := m.changedRows @@ rows;
-        rows := RemoveAll(rows, m.goneRows);
+        TakeRows(m.changedRows, m.goneRows);
         cursor.at := m.last;
     }
 
@@ -185,8 +190,7 @@ Earned(surcharge) == (1 - Min(surcharge, 1)) * WindowBytes - surcharge
             else {
                 table := m.part @@ table;
                 slim := slim /\ IsSlim(m.part);
-                RescheduleAll(m.rowPart, {});
-                rows := m.rowPart @@ rows;
+                TakeRows(m.rowPart, {});
                 TakeChanges(m);
                 if (m.once # <<>>) { Install(m); Ack(m, TRUE, m.index); }
                 else {

@@ -6,11 +6,11 @@ EXTENDS Deadlines, Messages, Locks
 
 Cmd(op, words) == [op |-> op, key |-> Head(words), args |-> Tail(words), id |-> "", ticket |-> 0]
 
-(* For invariants. *)
+(* It adds the members up as a tree, to keep the recursion shallow. *)
 SumOver(set, Amount(_)) ==
     LET items == InOrder(set)
-        sum[i \in 0..Len(items)] == IF i = 0 THEN 0 ELSE sum[i - 1] + Amount(items[i])
-    IN sum[Len(items)]
+        sum[i \in 1..2 * Len(items) + 1] == IF i > Len(items) THEN 0 ELSE Amount(items[i]) + sum[2 * i] + sum[2 * i + 1]
+    IN sum[1]
 
 (************************ A design may define these again ********************)
 
@@ -49,6 +49,10 @@ AlarmOps == {}
 MessageOps == {}
 \* @default The writes that may lock their key, or answer Pending. They wait for no lock.
 LockingOps == {}
+\* @default Whether such a write does neither, if its key is not locked already.
+EndsAtOnce(c) == FALSE
+\* @default The words of a command that may be keys. It waits for their locks, and keeps its place in a pipeline for them.
+AwaitedKeys(c) == Keys(c)
 \* @default Other writes that the design lacked in release 0.4.0. Like the timed ones, they wait until no node runs that.
 LaterOps == {}
 

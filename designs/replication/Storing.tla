@@ -79,11 +79,12 @@ Absent(t, keys) == {k \in keys : k \notin DOMAIN t}
     }
 
     \* All that an entry changes goes through here, but for the pairs that it carries.
+    \* Reads see what the leader has applied, so no other node may tell a client of a result.
     macro Effect(e) {
         if (e.space = "rows") { RowEffect(e); }
         else if (e.space = "strings") { StringEffect(e); }
         else if (e.space = "mail") { Post(e); }
-        else if (e.key \in DOMAIN promised) { with (outcome = ResolvedTo(e)) { Fulfil(e.key, outcome); }; };
+        else if (e.key \in DOMAIN promised) { with (outcome = IF serving THEN ResolvedTo(e) ELSE Unknown) { Fulfil(e.key, outcome); }; };
     }
 }
 *)

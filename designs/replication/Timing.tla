@@ -2,7 +2,7 @@
 (* Only for the model: its clocks, and what must be true of time.            *)
 EXTENDS Judging
 
-VARIABLES walls, calendar, chosen, log, applied, table, rows, now, expiring, ringing, parked, polls, polledAt, readings, serving, plot
+VARIABLES walls, calendar, chosen, log, applied, table, rows, now, expiring, ringing, parked, polls, polledAt, readings, serving, plot, restore
 
 RightClocks(n) == {calendar.today}
 FirstClockIsWild(n) == IF n = 1 THEN {0, calendar.today, MaxClock} ELSE {calendar.today}
@@ -26,6 +26,19 @@ TimeIsVouched ==
 AgendasFollowTheRows ==
     \A n \in Node : /\ expiring[n] = AgendaOf(ExpiryTable, rows[n], DOMAIN rows[n])
                     /\ ringing[n] = AgendaOf(AlarmTable, rows[n], DOMAIN rows[n])
+
+(* No request, letter or message of a restore sees a time from before it came, or an alarm that was due by then. *)
+StepsAreDated ==
+    InMixedModel \/ \A n \in {p \in Node : applied[p] > 1} :
+        LET commands == CommandsOf(chosen[applied[n]].entry)
+            steps == {commands[i].key : i \in {j \in DOMAIN commands : commands[j].op = "restore"}}
+            first == commands[1]
+        IN /\ first.op = "_letter" => chosen[applied[n] - 1].entry.cmd.op = "_time"
+           /\ "messages" \in steps => first.op = "_time" /\ (restore[n].loaded > 0 /\ expiring[n] # {} => now[n] >= first.ticket)
+           /\ (first.op = "_time" /\ first.key # "alone" /\ steps = {} /\ ~restore[n].loading) => now[n] >= first.ticket
+
+(* The library's own machine sets none in the past, so each rings at its own time, also after a restore. *)
+NoAlarmIsPassed == InMixedModel \/ \A n \in {p \in Node : applied[p] > 0} : ~IsOverdue(ringing[n], now[n])
 
 (* With right clocks. *)
 ReadingsAreFresh == \A n \in Node : \A p \in DOMAIN readings[n] : readings[n][p] \in polledAt[n]..calendar.today

@@ -14,7 +14,7 @@ TourStop(fields) == fields @@ [
     missing |-> {},                    \* the nodes whose waiting messages are then lost
     pipeline |-> 1, hangUps |-> FALSE, sweeps |-> 0, orders |-> <<>>,
     suspects |-> {}, spares |-> {},
-    patience |-> 0, pressures |-> 0, shortages |-> 0, rests |-> 0, overlaps |-> 0, reminders |-> 0, wearies |-> 0, repolls |-> 0,
+    patience |-> 0, pressures |-> 0, shortages |-> 0, rests |-> 0, overlaps |-> 0, reminders |-> 0, wearies |-> 0, repolls |-> 0, stales |-> 0,
     times |-> Zeros]                   \* what the wall clocks say
     @@ Interlude({}, {}, 0)
 
@@ -104,7 +104,8 @@ MailTours == {Tour(stops, <<>>) : stops \in {
     <<[shortages |-> 1] @@ Asking(<<"tell">>)>>,
     <<Asking(<<"tell far">>), OneBeat, Reminding(1, Patiently(OneBeat))>>,
     <<Asking(<<"offer">>)>> \o At(3, <<Asking(<<"offer">>)>>),
-    <<Asking(<<"tell">>), Limiting(3), Limiting(0)>>,
+    <<Asking(<<"tell">>), Limiting(3), Limiting(0)>>, <<Pressed(Asking(<<"tell">>))>>,
+    <<Limiting(3), Asking(<<"claim", "timed mail load", "finish", "once", "once">>), Limiting(4)>>,
     <<Asking(<<"claim", "mail load", "mail load", "finish">>)>>}}
     \cup {Tour(<<>>, <<Reminding(3, Asking(<<"tell">>))>>)}
 
@@ -237,6 +238,8 @@ LockTours == {Tour(stops, <<>>) : stops \in {
     <<Wearying(Piping(<<"lock far", "lock b">>))>>,
     <<Stuck, Wearying(AskingBoth(<<"get">>, <<"lock far">>))>>,
     <<Stuck, [hangUps |-> TRUE] @@ AskingBoth(<<"get">>, <<"get">>)>>,
+    <<Piping(<<"lock by b", "get b">>)>>, <<Piping(<<"lock by b", "lock b by k">>)>>,
+    <<Asking(<<"poke", "lock once">>), Piping(<<"lock b by k", "poke">>)>>,
     <<Stuck, Patiently(Piping(<<"get", "get">>))>>,
     <<Stuck, Asking(<<"ticket">>), Resigning, Batching(Piping(<<"get b", "add", "add">>))>>}}
     \cup {Tour(<<>>, <<Piping(<<"lock", "get">>)>>)}
@@ -258,6 +261,10 @@ DeadlineTours == {
     Tour(At(3, <<Asking(<<"claim", "deadline load", "late load", "state", "timed finish", "get">>)>>), <<>>),
     Tour(<<Asking(<<"claim", "distant load", "untimed finish">>)>> \o At(3, <<Asking(<<"get", "get">>)>>), <<>>),
     Afterwards(<<"lease", "lease", "set", "lease", "del">>, <<>>),
+    Tour(At(3, <<Asking(<<"time", "timed claim", "timed mail load", "finish", "get">>)>>), <<>>),
+    Tour(At(1, <<[stales |-> 1] @@ Asking(<<"time", "time">>)>>), <<>>),
+    Tour(At(1, <<Asking(<<"remind">>)>>) \o At(5, <<Asking(<<"get", "time">>)>>), <<>>),
+    Afterwards(<<"nag">>, <<Asking(<<"get">>)>>),
     Afterwards(<<"lease">>, <<Asking(<<"ticket">>)>>),
     Afterwards(<<"lease">>, <<Asking(<<"page">>)>>),
     Afterwards(<<"lease">>, <<Limiting(0), Asking(<<"time", "lease", "link", "get">>)>>),
@@ -279,6 +286,10 @@ Repolling(stop) == [stop EXCEPT !.repolls = 1]
 ClockTours == {
     Tour(<<>>, At(1, <<[after |-> << <<>>, <<"ticket">> >>] @@ Asking(<<"time">>)>>)),
     Tour(<<Asking(<<"lease", "remind b">>)>> \o At(2, <<Asking(<<"time">>)>>), <<>>),
+    Tour(Clocked(<<9, 3, 3>>, <<Repolling(Asking(<<"lease">>)), Piping(<<"get", "incr">>)>>), <<>>),
+    Tour(Clocked(<<3, 9, 9>>, <<Parted({}, Asking(<<"time">>))>>), <<>>),
+    Tour(Clocked(<<3, 9, 9>>, <<Asking(<<"time">>)>>) \o At(9, <<Repolling(Pausing)>>), <<>>),
+    Tour(Clocked(<<9, 3, 3>>, <<Repolling(Asking(<<"tell">>))>>), <<>>),
     Tour(Clocked(<<9, 3, 3>>, <<Repolling(Asking(<<"time">>)), Parted({2}, Piping(<<"time", "ticket">>))>>), <<>>),
     Tour(<<Asking(<<"lease">>), OneBeat, Asking(<<"remind b">>), Begun, Asking(<<"lease", "remind b">>), Parted({2}, Pausing)>>, <<>>)}
 
@@ -313,6 +324,8 @@ SnapshotTours == {
     Tour(<<Opened>> \o LeftBehind \o <<Reaching>>, <<>>),
     TourOfAll(<<Ordering(<<Moving>>), OneBeat>>, <<>>),
     Tour(<<Pressed(Pausing)>>, <<Asking(<<"incr">>)>>)}
+
+LockedSnapshotTours == {Tour(<<Wearying(Asking(<<"lock b">>))>> \o LeftBehind \o <<Reaching>>, <<>>)}
 
 (* The order of a `trust` that gives this lineage. All runs draw the same tag, so only incarnations tell their eras apart. *)
 TrustOrder(runs) == [op |-> "trust", n |-> (Len(runs) * Tags * Tags + 1) * EraTerms, lineage |-> runs]

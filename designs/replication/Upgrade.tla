@@ -26,19 +26,28 @@ InMixedModel == FALSE
 SessionEdition == IF InMixedModel THEN 32 ELSE 0
 SessionLevel == Edition + SessionEdition
 
+(* What replicas compute otherwise than release 0.5.0 did counts for this many more. instep.toml sets it. In the model of *)
+(* an upgrade the specification knows nothing of levels, so there all compute as that release did.                       *)
+FixEdition == 0
+FixLevel == SessionLevel + FixEdition
+HasFixes(level) == ~InMixedModel /\ level >= FixLevel
+
 (* A node that was put back would install a snapshot without its sessions. It cannot read the second type, and stays behind. *)
 PieceTypes == {"piece", "sessionPiece"}
 
-CommandsAt(level) == IF level >= SessionLevel THEN level - SessionLevel ELSE IF level >= Edition THEN level - Edition ELSE level
+CommandsAt(level) ==
+    IF level >= FixLevel THEN level - FixLevel
+    ELSE IF level >= SessionLevel THEN level - SessionLevel ELSE IF level >= Edition THEN level - Edition ELSE level
 
-Level == SessionLevel + Len(Gated)
+Level == FixLevel + Len(Gated)
 KnownTo(node) == IF node \in PutBack THEN 0 ELSE Level
 IsDisabled(c, level) ==
     level < Level /\ \/ \E i \in CommandsAt(level) + 1..Len(Gated) : Gated[i] = c.op
                      \/ level < SessionLevel /\ (c.op \in TimedOps \/ c.op \in LaterOps)
 
-(* In the model of an upgrade, the specification knows nothing of levels. *)
-Lacking(level) == IF InMixedModel THEN {} ELSE {Gated[i] : i \in CommandsAt(level) + 1..Len(Gated)}
+Lacking(level) ==
+    LET commands == IF InMixedModel THEN {} ELSE {Gated[i] : i \in CommandsAt(level) + 1..Len(Gated)}
+    IN IF HasFixes(level) THEN commands ELSE commands \cup {"_fixes"}
 
 (* The level that a leader wants behind its log: as high as all know, and no higher than the operator allows. *)
 Wanted(logLevel, known, limit) ==

@@ -157,7 +157,6 @@ EXTENDS Entries
         served := term;
         logLevel := level;
         bulky := 0;
-        claims := <<>>;
         InheritBackup();
         logged := kept;
         Restart(patience);

@@ -1,6 +1,7 @@
 package data
 
 import (
+	"crypto/sha256"
 	"math/bits"
 	"strconv"
 )
@@ -126,6 +127,12 @@ func CompareBools(a, b bool) int {
 		return -1
 	}
 	return 1
+}
+
+// Sha256 is Sha256(text).
+func Sha256(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return string(sum[:])
 }
 
 // Fingerprint is Fingerprint(x), given the digest of x.

@@ -91,7 +91,7 @@ func (b Backup) Commands() ([]Command, error) {
 	}
 	if b.Restores() {
 		commands = append(commands,
-			Command{Syntax: ClaimCommand + " run:bytes(1..64)", Request: b.Claim},
+			Command{Syntax: ClaimCommand + " run:bytes(1..64) [TIME time:int(0..)]", Request: b.Claim},
 			Command{Syntax: LoadCommand + loadArguments, Request: b.Load},
 			Command{Syntax: FinishCommand + " run:bytes(1..64) epoch:int(0..4611686018427387904) [TIME time:int(0..)]", Request: b.Finish},
 			Command{Syntax: CancelCommand + " run:bytes(1..64)", Request: b.Cancel})

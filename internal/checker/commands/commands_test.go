@@ -55,7 +55,7 @@ func requireSaid(t *testing.T, err error, want string) {
 
 func TestTheStoresCommandsAreSentAsTheyAreDeclared(t *testing.T) {
 	saves := [][3]string{
-		{"Commands.tla", `NewCommands == <<"vouchers">>`, `NewCommands == <<"vouchers", "save">>  Suffix == [main |-> ""]`},
+		{"Commands.tla", `NewCommands == <<>>`, `NewCommands == <<"save">>  Suffix == [main |-> ""]`},
 		{"Commands.tla", `[] c.op = "mset" ->`, `[] c.op = "save" -> <<Store(c.key \o Suffix[c.args[2]], c.args[1])>> [] c.op = "mset" ->`},
 	}
 	const save = `[op |-> "save", key |-> key, args |-> <<value, kind>>]`

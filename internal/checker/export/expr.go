@@ -77,7 +77,7 @@ var instepOps = map[ir.Op]string{
 // exactOps are the operators whose definitions in Instep are stand-ins, with which TLC would check another model.
 var exactOps = map[ir.Op]string{
 	ir.OpIsInt: "IsInt", ir.OpToInt: "ToInt", ir.OpAddFits: "AddFits",
-	ir.OpBucket: "Bucket", ir.OpFingerprint: "Fingerprint", ir.OpClusterSlot: "ClusterSlot", ir.OpSlotKey: "SlotKey",
+	ir.OpBucket: "Bucket", ir.OpFingerprint: "Fingerprint", ir.OpClusterSlot: "ClusterSlot", ir.OpSlotKey: "SlotKey", ir.OpSha256: "Sha256",
 }
 
 func (w *writer) exprs(list []*ir.Expr, s *scope) []string {

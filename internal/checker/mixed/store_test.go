@@ -22,7 +22,7 @@ func store(t *testing.T, newCommands string, edits ...string) mixed.Version {
 	name := filepath.Join(dir, "Commands.tla")
 	text, err := os.ReadFile(name)
 	must(t, err)
-	before, after, found := strings.Cut(string(text), `NewCommands == <<"vouchers">>`)
+	before, after, found := strings.Cut(string(text), `NewCommands == <<>>`)
 	if !found {
 		t.Fatal("Commands.tla has other NewCommands")
 	}

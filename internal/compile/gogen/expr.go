@@ -162,7 +162,7 @@ var (
 	functions = map[ir.Op]string{
 		ir.OpAdd: "Add", ir.OpSub: "Sub", ir.OpMul: "Mul", ir.OpDiv: "Div", ir.OpMod: "Mod", ir.OpPow: "Pow",
 		ir.OpIsInt: "IsInt", ir.OpToInt: "ToInt", ir.OpFromInt: "FromInt", ir.OpAddFits: "AddFits",
-		ir.OpClusterSlot: "ClusterSlot", ir.OpSlotKey: "SlotKey",
+		ir.OpClusterSlot: "ClusterSlot", ir.OpSlotKey: "SlotKey", ir.OpSha256: "Sha256",
 		ir.OpPack: "PackSeq", ir.OpUnpack: "Unpack", ir.OpPackInt: "PackInt", ir.OpUnpackInt: "UnpackInt",
 		ir.OpPowerSet: "Subsets", ir.OpFuncSet: "Funcs", ir.OpPermutations: "Permutations", types.OpComparable: "Comparable",
 	}

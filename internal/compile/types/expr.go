@@ -240,7 +240,7 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 var scalarOperators = map[ir.Op]struct{ operand, result *Type }{
 	ir.OpIsInt: {BytesType, BoolType}, ir.OpToInt: {BytesType, IntType}, ir.OpFromInt: {IntType, BytesType},
 	ir.OpAddFits: {IntType, BoolType}, ir.OpToString: {BoxedType, BytesType}, ir.OpNewLog: {IntType, LogOf(NoneType)},
-	ir.OpClusterSlot: {BytesType, IntType}, ir.OpSlotKey: {IntType, BytesType},
+	ir.OpClusterSlot: {BytesType, IntType}, ir.OpSlotKey: {IntType, BytesType}, ir.OpSha256: {BytesType, BytesType},
 	ir.OpPack: {SeqOf(BytesType), BytesType}, ir.OpUnpack: {BytesType, SeqOf(BytesType)},
 	ir.OpPackInt: {IntType, BytesType}, ir.OpUnpackInt: {BytesType, IntType},
 }

@@ -33,7 +33,7 @@ func total(e *Expr, known func(*Local) bool, seen map[*Local]bool) bool {
 		}
 	case ir.OpBool, ir.OpInt, ir.OpString, ir.OpModelValue, ir.OpVar, ir.OpFlushed, OpSelf, OpDone, OpItem, OpIs, OpHasField, OpComparable, ir.OpLet, ir.OpIf,
 		ir.OpAnd, ir.OpOr, ir.OpNot, ir.OpEq, ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe, ir.OpIn, ir.OpSet, ir.OpTuple, ir.OpRecord,
-		ir.OpPair, ir.OpLogBase, ir.OpLogLast, ir.OpNewLog, ir.OpAddFits, ir.OpIsInt, ir.OpFromInt, ir.OpPack, ir.OpPackInt, ir.OpClusterSlot:
+		ir.OpPair, ir.OpLogBase, ir.OpLogLast, ir.OpNewLog, ir.OpAddFits, ir.OpIsInt, ir.OpFromInt, ir.OpPack, ir.OpPackInt, ir.OpSha256, ir.OpClusterSlot:
 	default:
 		return false
 	}

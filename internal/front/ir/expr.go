@@ -128,6 +128,7 @@ const (
 	OpBucket
 	OpExpect
 	OpFingerprint
+	OpSha256
 	OpClusterSlot
 	OpSlotKey
 	OpInOrder

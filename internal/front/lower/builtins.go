@@ -78,7 +78,7 @@ var builtins = map[string]map[string]builtin{
 		"Fingerprint": prim(ir.OpFingerprint, 1), "InOrder": prim(ir.OpInOrder, 1),
 		"Pack": prim(ir.OpPack, 1), "Unpack": prim(ir.OpUnpack, 1), "PackInt": prim(ir.OpPackInt, 1), "UnpackInt": prim(ir.OpUnpackInt, 1),
 		"Encode": prim(ir.OpPack, 2), "Decode": prim(ir.OpUnpack, 2),
-		"ClusterSlot": prim(ir.OpClusterSlot, 1), "SlotKey": prim(ir.OpSlotKey, 1),
+		"ClusterSlot": prim(ir.OpClusterSlot, 1), "SlotKey": prim(ir.OpSlotKey, 1), "Sha256": prim(ir.OpSha256, 1),
 		"LogBase": prim(ir.OpLogBase, 1), "LogLast": prim(ir.OpLogLast, 1), "LogAt": prim(ir.OpLogAt, 2),
 		"LogSlice": prim(ir.OpLogSlice, 3), "LogAppend": prim(ir.OpLogAppend, 2), "LogConcat": prim(ir.OpLogConcat, 2),
 		"LogTruncate": prim(ir.OpLogTruncate, 2), "LogDrop": prim(ir.OpLogDrop, 2), "Flushed": prim(ir.OpFlushed, 1),

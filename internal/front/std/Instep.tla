@@ -39,6 +39,10 @@ InOrder(S) ==
 (* integer of 64 bits. This definition, which TLC can run, gives a string.    *)
 Fingerprint(x) == ToString(x)
 
+(* The 32 bytes of a string's SHA-256. This definition, which TLC can run,   *)
+(* only pads it to that length or more.                                      *)
+Sha256(text) == text \o "................................"
+
 (* The slot, in 0..16383, by which a cluster places a key in a group. This   *)
 (* definition, which TLC can run, tells keys apart by their length.          *)
 ClusterSlot(key) == Len(key)

@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"crypto/sha256"
 	"strconv"
 
 	"instep/internal/front/ir"
@@ -164,6 +165,11 @@ func (c Compiler) instep(e *ir.Expr) func() value.Value {
 		return func() value.Value { return value.True }
 	case ir.OpFingerprint:
 		return func() value.Value { return value.Int(int64(x.Get().Digest())) }
+	case ir.OpSha256:
+		return func() value.Value {
+			sum := sha256.Sum256([]byte(As(value.KindString, first, x.Get()).Text()))
+			return value.String(string(sum[:]))
+		}
 	case ir.OpClusterSlot:
 		return func() value.Value { return value.Int(clusterSlot(As(value.KindString, first, x.Get()).Text())) }
 	case ir.OpSlotKey:

@@ -105,10 +105,7 @@ func (r *restorer) restore(ctx context.Context) error {
 		return err
 	}
 	finish := []string{declare.FinishCommand, r.run, strconv.FormatInt(r.epoch(time.Now()), 10)}
-	// A time that is still to come was that of a group with wrong clocks, and must not expire the keys of all others.
-	if resumed := min(r.time, time.Now().UnixMilli()); resumed > 0 {
-		finish = append(finish, "TIME", strconv.FormatInt(resumed, 10))
-	}
+	finish = withTime(finish, r.lastTime())
 	return r.unlessOvertaken(ctx, each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
 		_, err := g.ask(ctx, finish...)
 		return err
@@ -123,6 +120,23 @@ func (r *restorer) steadyStates(ctx context.Context) (states []state, err error)
 			return states, err
 		}
 	}
+}
+
+// lastTime is the file's time. One that is still to come was that of a group with wrong clocks, and must not expire the keys of all others.
+func (r *restorer) lastTime() int64 { return min(r.time, time.Now().UnixMilli()) }
+
+// firstTime is just before the file's moment, so that each alarm which was still to ring then can do so at its own time.
+func (r *restorer) firstTime() int64 {
+	const lateness = time.Second // of a group's time, and of the tool's reading of its clock
+	return min(r.lastTime(), r.Created.Add(-lateness).UnixMilli())
+}
+
+// withTime adds a Unix time in milliseconds to the words of a command, if there is one.
+func withTime(words []string, ms int64) []string {
+	if ms <= 0 {
+		return words
+	}
+	return append(words, "TIME", strconv.FormatInt(ms, 10))
 }
 
 func (r *restorer) isOfFile(s state) bool { return strings.HasPrefix(s.run, r.id()) }
@@ -209,7 +223,7 @@ func (r *restorer) claim(ctx context.Context) ([]int64, error) {
 	loaded := make([]int64, len(r.groups))
 	rejections := make([]error, len(r.groups))
 	err := each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
-		reply, err := g.ask(ctx, declare.ClaimCommand, r.run)
+		reply, err := g.ask(ctx, withTime([]string{declare.ClaimCommand, r.run}, r.firstTime())...)
 		if _, rejected := errors.AsType[rejection](err); rejected {
 			// The other claims go on, so that none comes after its cancellation.
 			rejections[g.id] = fmt.Errorf("group %d: %w", g.id, err)

@@ -22,7 +22,7 @@ func addedStore(t *testing.T, reply string, more ...[3]string) *project.Project 
 	dir := t.TempDir()
 	succeed(t, project.Copy(storeDesign, dir))
 	for _, edit := range append([][3]string{
-		{"Commands.tla", `NewCommands == <<"vouchers">>`, `NewCommands == <<"vouchers", "save", "stamp">>  Suffix(kind) == ([draft |-> ":draft"] @@ kind :> "")[kind]`},
+		{"Commands.tla", `NewCommands == <<>>`, `NewCommands == <<"save", "stamp">>  Suffix(kind) == ([draft |-> ":draft"] @@ kind :> "")[kind]`},
 		{"Commands.tla", "-> Counted(t, c)", `-> Counted(t, c) [] c.op = "save" -> Ok [] c.op = "stamp" -> ` + reply},
 		{"Commands.tla", `[] c.op = "mset" ->`, `[] c.op = "save" -> <<Store(c.key, "saving"), Store(c.key \o Suffix(c.args[2]), c.args[1])>>
 			[] c.op = "stamp" /\ c.key \in DOMAIN t -> <<Store(c.key, IF Size(t[c.key]) < 2 THEN c.args[1] ELSE t[c.key])>>

@@ -311,7 +311,7 @@ func (x *expansion) value(t term) *ir.Expr {
 		ir.OpIsFiniteSet, ir.OpPair, ir.OpMerge, ir.OpToString, ir.OpIsInt, ir.OpToInt, ir.OpFromInt, ir.OpSize, ir.OpRemove,
 		ir.OpRemoveAll, ir.OpFingerprint, ir.OpClusterSlot, ir.OpSlotKey, ir.OpInOrder, ir.OpLogSlice:
 		return x.operands(t, x.weighed) // these do no more work than their operands are large
-	case ir.OpPack, ir.OpUnpack, ir.OpPackInt, ir.OpUnpackInt:
+	case ir.OpPack, ir.OpUnpack, ir.OpPackInt, ir.OpUnpackInt, ir.OpSha256:
 		if x.holderOf != nil { // they are used on whole tables, which outgrow a clause's allowance
 			return x.operands(t, x.value)
 		}
