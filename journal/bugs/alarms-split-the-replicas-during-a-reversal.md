@@ -11,6 +11,7 @@ It reads all groups through the pages of a backup, before each stage and after i
 A host that restarts forgets its limit, so the tool then reads the data once more.
 
 **What else was weighed.** To drop a disabled alarm on all replicas would keep them equal, and lose a confirmed payment. A leader that refuses to lower its level would not protect clusters that run the library of 0.5.0.
+The first version of the fix stopped at every level that lacks an op. Between two editions of the library, that refused alarms which both versions know; `TestAReversalToAnEarlierEditionKeepsTheCommandsOfBoth` has that.
 Replicas that already differ are not mended. `verify` shows them by `TablesAgree`; empty the disks of those that are wrong, one at a time.
 
 **Cost.** Such a reversal reads all data twice for each stage, which makes a backup that runs meanwhile begin again. One that gives up no such op reads nothing.

@@ -8,6 +8,7 @@
 four in that `CASE`, `once.cfg` by `TablesFollowTheLog`, and `backoff.cfg` by `LullsHeal`.
 
 **Fix.** A check that is `sampled` uses the sample in both versions, as in `build`, and is left out if the library has not changed. The others use the design's own machine.
+Both libraries get the new version's sample, and only the checks and properties that both have, since a later one may describe a bug of the earlier library.
 
 **What else was weighed.** The first guess was to keep the library's ops from the specification. That could not have mended the last two.
 

@@ -1,19 +1,51 @@
 package mixed
 
-import "instep/internal/model/project"
+import (
+	"path/filepath"
+	"slices"
+
+	"instep/internal/checker/check"
+	"instep/internal/front/ir"
+	"instep/internal/model/project"
+)
 
 // A library's own checks are written for its sample machine, and need not hold of another, even in one version.
 // So they judge a change of the library, with the sample. The other checks judge the design's own machine.
+//
+// A check or a property that only one of two libraries has may be there for a bug of the other. It says nothing of the change.
 
-// versionsFor gives both versions as a check is to have them.
+// isOfLibrary reports whether a check is one of a library's own, in a change between two versions of that.
+func (s *survey) isOfLibrary(c project.Check) bool {
+	return c.Sampled && s.versions[0].IsOnLibrary() && s.versions[1].IsOnLibrary()
+}
+
+// versionsFor gives both versions as a check is to have them. In the library's own, both have the new version's sample.
 func (s *survey) versionsFor(c project.Check) pair[Version] {
 	versions := s.versions
-	if c.Sampled && versions[0].IsOnLibrary() && versions[1].IsOnLibrary() {
+	if s.isOfLibrary(c) {
 		for side, v := range versions {
-			versions[side].Project = v.Project.Sampled()
+			versions[side].Project = v.Project.SampledLike(s.versions[1].Project)
 		}
 	}
 	return versions
+}
+
+// withoutIdleChecks leaves out the library's own checks if it has not changed, and else those that the old version lacks.
+func (s *survey) withoutIdleChecks(checks []project.Check) []project.Check {
+	isSame, old := s.haveOneLibrary(), check.Plan(s.versions[0].Project)
+	return slices.DeleteFunc(checks, func(c project.Check) bool {
+		isOld := slices.ContainsFunc(old, func(o project.Check) bool { return filepath.Base(o.Config) == filepath.Base(c.Config) })
+		return s.isOfLibrary(c) && (isSame || !isOld)
+	})
+}
+
+// keepSharedProperties takes from a model those that the old version's does not list. One under a borrowed configuration lists none.
+func keepSharedProperties(now *ir.Model, old ir.Model) {
+	listed := slices.Concat(old.Invariants, old.Properties)
+	isNew := func(p ir.Named) bool {
+		return len(listed) > 0 && !slices.ContainsFunc(listed, func(o ir.Named) bool { return o.Name == p.Name })
+	}
+	now.Invariants, now.Properties = slices.DeleteFunc(now.Invariants, isNew), slices.DeleteFunc(now.Properties, isNew)
 }
 
 // haveOneLibrary reports whether both versions would be the same program with the sample.

@@ -89,6 +89,9 @@ func (l *lowerer) placesOf(base string) (paths []string) {
 	names := []string{base}
 	if scope, _, isScoped := strings.Cut(filepath.Base(l.opts.Module), ScopeMark); isScoped || l.opts.Scope != "" {
 		names = []string{cmp.Or(l.opts.Scope, scope) + ScopeMark + base, base}
+		for _, dir := range l.opts.ScopeLib {
+			paths = append(paths, filepath.Join(dir, names[0]))
+		}
 	}
 	for _, name := range names {
 		for _, dir := range append([]string{dir}, l.opts.Lib...) {

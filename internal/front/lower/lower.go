@@ -29,6 +29,8 @@ type Options struct {
 	Home string
 	// Scope, if set, makes the file Scope+Name.tla go before Name.tla, as for a root module that is named so.
 	Scope string
+	// ScopeLib has folders in which such a file is looked for first.
+	ScopeLib []string
 	// Borrowed says that Config is another version's, so its formulas, and the names that this one lacks, are left out.
 	Borrowed bool
 	// Vet also refuses text that is ignored, but that its author probably wants obeyed. It is for a design that is being

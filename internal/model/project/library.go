@@ -110,7 +110,7 @@ func (p *Project) filesWhere(wanted func(name string) bool) (map[string][]byte, 
 
 // Source says how to lower a module, which may use the design's, under a configuration or none. lib has more folders of modules.
 func (p *Project) Source(module, config string, lib []string) lower.Options {
-	o := lower.Options{Module: module, Config: config, Lib: slices.Concat(lib, p.folders()), ModelValues: p.ModelValues, Scope: p.scope}
+	o := lower.Options{Module: module, Config: config, Lib: slices.Concat(lib, p.folders()), ModelValues: p.ModelValues, Scope: p.scope, ScopeLib: p.scopeLib}
 	if strings.HasPrefix(filepath.Base(p.Module), p.Sample.Scope+lower.ScopeMark) { // the design is the library itself
 		o.Scope = p.Sample.Scope
 	}
@@ -132,6 +132,13 @@ func (p *Project) Sampled() *Project {
 	sampled.Constants = maps.Clone(p.Constants)
 	maps.DeleteFunc(sampled.Constants, func(name, _ string) bool { return p.MachineConstants()[name] != "" })
 	return &sampled
+}
+
+// SampledLike is Sampled, with the sample of another design's library.
+func (p *Project) SampledLike(other *Project) *Project {
+	sampled := p.Sampled()
+	sampled.scopeLib = other.folders()
+	return sampled
 }
 
 // MachineConstants are those that the design's own machine has, and its library's sample lacks.

@@ -30,7 +30,8 @@ type Project struct {
 	Libraries []string
 	Settings
 
-	scope string // of the modules that stand in for its own
+	scope    string   // of the modules that stand in for its own
+	scopeLib []string // where that scope's modules are, if they are another design's
 }
 
 // Production says how to lower the design as it is compiled and replayed.

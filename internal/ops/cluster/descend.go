@@ -28,7 +28,7 @@ type landing struct {
 }
 
 // landingsBetween lists those on the way from one version to another, the highest first.
-func landingsBetween(source, target *version) (landings []landing, err error) {
+func landingsBetween(source, target *version) ([]landing, error) {
 	if source == target || !source.IsOnLibrary() {
 		return nil, nil
 	}
@@ -37,21 +37,29 @@ func landingsBetween(source, target *version) (landings []landing, err error) {
 	if err := errors.Join(sourceErr, targetErr); err != nil {
 		return nil, err
 	}
-	lowest := min(source.Schema.Level, target.Schema.Level)
-	for level := source.Schema.Level - 1; level >= lowest; level-- {
-		if !before[level].Covers(before[level+1]) {
-			landings = append(landings, landing{level, level + 1, before[level]})
+	return landingsOf(before, after), nil
+}
+
+// landingsOf takes both versions' abilities by level. Each edition of the library counts the added commands anew,
+// so a level between two editions may have fewer of them than both, or more. Those are passed over.
+func landingsOf(before, after []backup.Abilities) (landings []landing) {
+	highest, lowest := int64(len(before)-1), int64(min(len(before), len(after))-1)
+	left := before[highest]
+	for level := highest - 1; level >= lowest; level-- {
+		if !before[level].Covers(left) && before[level].Covers(before[lowest]) {
+			left = before[level]
+			landings = append(landings, landing{level, level + 1, left})
 		}
 	}
 	// The last is the target itself, which may also lack an op that no level stands for.
-	if last := after[target.Schema.Level]; !last.Covers(before[source.Schema.Level]) {
+	if last := after[len(after)-1]; !last.Covers(before[highest]) {
 		if len(landings) == 0 {
 			landings = []landing{{above: lowest}}
 		}
 		final := &landings[len(landings)-1]
 		final.level, final.Abilities = lowest, last
 	}
-	return landings, nil
+	return landings
 }
 
 // descend takes all groups through some landings. If that fails, they use the source's level again.

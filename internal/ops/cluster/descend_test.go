@@ -16,6 +16,7 @@ import (
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
+	"instep/internal/ops/backup"
 )
 
 // tipMachine has PAY, which sends a message. With some NewCommands it also has TIP, which sends another, LATER,
@@ -118,6 +119,18 @@ func TestAReversalLeavesNoAlarmOrMessageBehind(t *testing.T) {
 	requireRefusal(t, change(tipMachine(t, added, "number")), `table "t" has the shape`)
 	succeed(t, os.RemoveAll(f.VersionDesign(later)))
 	requireRefusal(t, change(tipMachine(t, added, "number")), `table "t" has the shape`)
+}
+
+// Both editions count two commands, each with an alarm, and the earlier version has only the first.
+func TestAReversalToAnEarlierEditionKeepsTheCommandsOfBoth(t *testing.T) {
+	none, one, two := backup.Abilities{}, backup.Abilities{AlarmOps: []string{"a"}}, backup.Abilities{AlarmOps: []string{"a", "b"}}
+	later := []backup.Abilities{none, one, two, two, none, one, two}
+	if got := landingsOf(later, later[:3]); got != nil {
+		t.Errorf("with the same commands, it stops at %v", got)
+	}
+	if got := landingsOf(later, later[:2]); len(got) != 1 || got[0].above != 6 || got[0].level != 1 {
+		t.Errorf("with one less, it stops at %v", got)
+	}
 }
 
 func balances(t *testing.T, client *redis.ClusterClient, keys ...string) (all []int64, ok bool) {
