@@ -8,4 +8,6 @@
 
 **Fix.** It shares only with those that wait for the same group.
 
+The first try let a stalled transfer take any idle lane, so lanes grew without bound. With it, one run made 554 healthy transfers in 12 s. Another, on a machine with a load of about 400, made none, for a cause that was not traced.
+
 **Test.** `TestStalledTransfersHoldUpNoneToAnotherGroup`.

@@ -47,11 +47,16 @@ func newGroup(p *proxy, s shard) *group {
 // laneApart gives a lane that nobody is using, for a request that may wait for some group.
 // If there are too many, it gives the one that has waited least of those that wait for that group.
 func (g *group) laneApart(awaited *group) *lane {
-	others := g.lanes[apart:]
-	if i := slices.IndexFunc(others, func(l *lane) bool { return !l.isBusy() }); i >= 0 {
-		others[i].awaited = awaited
-		return others[i]
-	} else if alike := slices.DeleteFunc(slices.Clone(others), func(l *lane) bool { return l.awaited != awaited }); len(others) >= mostApart && len(alike) > 0 {
+	var alike []*lane
+	for i, l := range g.lanes[apart:] {
+		if !l.isBusy() && (i < mostApart || l.awaited == awaited) { // a further one stays with its group, so there is at most one for each
+			l.awaited = awaited
+			return l
+		} else if l.awaited == awaited {
+			alike = append(alike, l)
+		}
+	}
+	if len(g.lanes[apart:]) >= mostApart && len(alike) > 0 {
 		return slices.MinFunc(alike, func(a, b *lane) int { return cmp.Compare(a.delay(), b.delay()) })
 	}
 	g.lanes = append(g.lanes, &lane{proxy: g.proxy, group: g, awaited: awaited})

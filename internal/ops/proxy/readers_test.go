@@ -75,8 +75,14 @@ func TestStalledTransfersHoldUpNoneToAnotherGroup(t *testing.T) {
 	w.locked = "a"
 	for range 3 * mostApart {
 		w.connect("fcall give 1 b id 60 a 1\n")
+		healthy := w.connect("fcall give 1 b id 60 f 1\n")
+		if w.pass(0); string(healthy.out) != "+OK\r\n" {
+			t.Fatalf("the healthy transfer got %q", healthy.out)
+		}
 	}
-	w.expect(w.connect("fcall give 1 b id 60 f 1\n"), "+OK")
+	if lanes := len(w.groups[0].lanes); lanes > int(apart)+mostApart+len(w.groups) {
+		t.Errorf("the group has %d lanes", lanes)
+	}
 }
 
 func TestWhatTheProxyReadsFromACommand(t *testing.T) {
