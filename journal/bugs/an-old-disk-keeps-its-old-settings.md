@@ -13,7 +13,7 @@ In the same run the machine then had both values again, the groups waited for th
 
 A second tester (a model) found that `set` exited with 0 and left no word if its own folder lacked `bin/instep`, though only the machines need that. An old disk then kept `old_disks=0`. It now leaves word from any folder.
 
-**What remains.** The machine takes part with its earlier values until it has asked a peer, which it does every 3 s, and restarted. Three runs that aimed at that moment lost nothing, probably since the restarts of `set` had left the others a later log.
+**What remained in 0.5.0,** until hosts [compared settings at their start](old-settings-on-two-old-disks-split-the-replicas-for-good.md). The machine takes part with its earlier values until it has asked a peer, which it does every 3 s, and restarted. Three runs that aimed at that moment lost nothing, probably since the restarts of `set` had left the others a later log.
 With one machine of three dead, that restart waited 57 s, until it returned. Four more runs aimed at that, and lost nothing: the old disk stayed unsure.
 `memory_mib`, `disk_mib` and `prefer_zone` still go back with a disk, as do values that were edited by hand.
 

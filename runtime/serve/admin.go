@@ -184,20 +184,20 @@ func (s *server) checkRestart() error {
 }
 
 // exchange answers only once a newer roster is on disk and in force: the caller relies on that to fence a machine.
-func (s *server) exchange(ctx context.Context, offer admin.Offer) (deploy.Roster, error) {
+func (s *server) exchange(ctx context.Context, offer admin.Offer) (admin.Offer, error) {
 	if offer.From != nil {
-		err := s.comparison.hear(*offer.From, offer.Roster)
-		return s.machine.Current().Roster(), err
+		err := s.comparison.hear(*offer.From, offer)
+		return s.comparison.offer(), err
 	}
 	m, err := s.machine.Adopt(offer.Roster)
 	if err != nil {
-		return deploy.Roster{}, err
+		return admin.Offer{}, err
 	}
 	var refusal error
 	if err := s.doEvenIfWaiting(ctx, func() { refusal = s.reconfigure(m.Cluster) }); err != nil {
-		return deploy.Roster{}, err
+		return admin.Offer{}, err
 	}
-	return m.Roster(), refusal
+	return admin.Offer{Roster: m.Roster()}, refusal
 }
 
 // wouldBeRevived reports whether the host would come back with nothing, in the design that its peers still run.

@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -9,11 +11,13 @@ import (
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/versions"
 )
 
-// A host may start on an earlier copy of its cluster file, with a password that has ended since. Every machine has
-// confirmed that end, so the host takes no password until it has compared credentials with others. It needs a majority
-// of one of its groups. A design that serves with fewer needs the operator to name the machines that are absent.
+// A host may start on an earlier copy of its cluster file, with a password that has ended since, or with weaker settings.
+// Every machine has confirmed such a change. So the host asks all its peers before it starts, and takes what is later.
+// It trusts its passwords and old_disks only when it has heard a majority of a group, and nobody has turned down its secret.
+// A design that serves with fewer needs the operator to name the machines that are absent.
 
 // The pause before a silent host is asked again grows between these. One that starts does not wait to be asked.
 const (
@@ -24,49 +28,66 @@ const (
 // mostStrangers is how many hosts are asked by one that shares no group.
 const mostStrangers = 4
 
-// comparison is the hosts with which a host has compared its credentials. Any goroutine may use it.
+// comparison is what a host has learnt from comparing its cluster file with others'. Any goroutine may use it.
 type comparison struct {
-	cluster *deploy.Cluster
+	machine machine.Machine
 	host    int
+	log     *slog.Logger
 	others  []int
 	absent  []string // machines that are off, by the operator's word
-	heard   sync.Map // of hosts
-	// asking ends when passwords may be taken, or the host stops.
+	// asking ends when most of each of its groups has been heard, or the host stops.
 	asking context.Context
 	stop   context.CancelFunc
+	news   chan struct{} // holds a value if a host has been heard since the last was taken
+
+	mu        sync.Mutex
+	heard     map[int]bool
+	late      map[int]bool  // those that have let a question time out, and are not waited for again
+	word      deploy.Wanted // the latest settings that any has
+	secretAge int           // the highest of those that have turned the host's secret down
+	hasAsked  bool
 }
 
 // newComparison withholds a host's passwords, if other machines may know better.
-func newComparison(c *deploy.Cluster, host int, absent []string) *comparison {
-	p := &comparison{cluster: c, host: host, others: c.Peers(host), absent: absent}
+func newComparison(m machine.Machine, host int, absent []string, log *slog.Logger) *comparison {
+	p := &comparison{machine: m, host: host, log: log, others: m.Peers(host), absent: absent,
+		news: make(chan struct{}, 1), heard: map[int]bool{}, late: map[int]bool{}, word: deploy.Wanted{}}
 	p.asking, p.stop = context.WithCancel(context.Background())
 	if len(p.others) == 0 {
-		hosts := c.HostIDs()
+		hosts := m.HostIDs()
 		for i := range hosts {
-			if h := c.Hosts[hosts[(host+i)%len(hosts)]]; h.Machine != c.Hosts[host].Machine && len(p.others) < mostStrangers {
+			if h := m.Hosts[hosts[(host+i)%len(hosts)]]; h.Machine != m.Hosts[host].Machine && len(p.others) < mostStrangers {
 				p.others = append(p.others, h.ID)
 			}
 		}
 	}
-	if c.Password == "" || c.Hosts[host].Machine == "" {
+	if m.Hosts[host].Machine == "" {
 		p.others = nil
 	}
-	c.WithholdPasswords(len(p.others) > 0)
+	m.WithholdPasswords(m.Password != "" && len(p.others) > 0)
 	return p
 }
 
-// ask returns once the host takes passwords, or has asked each of the others once. It goes on asking the silent ones.
+// askAll returns once each of the others has been heard, or has been given its time.
+func (p *comparison) askAll() {
+	p.mu.Lock()
+	due := slices.DeleteFunc(slices.Clone(p.others), func(other int) bool { return p.heard[other] || p.late[other] })
+	p.mu.Unlock()
+	admin.Each(due, p.compareWith)
+}
+
+// ask comes just before the boot, when others can ask too. It goes on asking the silent ones.
 func (p *comparison) ask() {
-	var firstRound sync.WaitGroup
+	p.askAll()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hasAsked = true
+	p.judge()
 	for _, other := range p.others {
-		firstRound.Go(func() {
-			if p.compareWith(other) != nil {
-				go p.keepAsking(other)
-			}
-		})
+		if !p.heard[other] {
+			go p.keepAsking(other)
+		}
 	}
-	firstRound.Wait()
-	p.judge() // it may be a majority by itself
 }
 
 func (p *comparison) keepAsking(other int) {
@@ -77,46 +98,94 @@ func (p *comparison) keepAsking(other int) {
 }
 
 func (p *comparison) compareWith(other int) error {
-	client, err := admin.NewClient(p.cluster.Current()) // the other may have a new address
+	client, err := admin.NewClient(p.machine.Current()) // the other may have a new address
 	if err != nil {
 		return err
 	}
-	theirs, err := client.Compare(p.asking, other, p.host)
-	if err != nil {
-		return err
+	asked := time.Now()
+	theirs, err := client.Compare(p.asking, other, p.offer())
+	if err == nil {
+		return p.hear(other, theirs)
 	}
-	return p.hear(other, theirs)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.late[other] = time.Since(asked) >= admin.AskTimeout
+	if refused, isRefusal := errors.AsType[*admin.Refusal](err); isRefusal && refused.SecretAge > max(p.secretAge, p.machine.SecretAge()) {
+		p.secretAge = refused.SecretAge
+		p.log.Error("this machine's secret has ended; if it still belongs to the cluster, copy "+deploy.FileName+" from another", "says", other)
+	}
+	return err
 }
 
-// hear takes another host's credentials if they are later, and counts that host.
-func (p *comparison) hear(other int, theirs deploy.Roster) error {
-	if err := p.cluster.AdoptCredentials(theirs); err != nil {
+// offer is what the host shows to another.
+func (p *comparison) offer() admin.Offer {
+	word := versions.Folder{Cluster: p.machine.Cluster}.InForce(p.machine.Wanted())
+	return admin.Offer{Roster: p.machine.Current().Roster(), From: &p.host, Wanted: word}
+}
+
+// hear saves another host's credentials and settings if they are later, and counts that host.
+func (p *comparison) hear(other int, theirs admin.Offer) error {
+	if err := p.machine.AdoptCredentials(theirs.Roster); err != nil {
 		return err
 	}
-	p.heard.Store(other, true)
+	if missed := theirs.Wanted.Since(p.machine.Wanted()).Assignments(); missed != nil {
+		// They may need a version that the machine has yet to fetch. Its supervisor sees to both.
+		if _, err := saveSettings(context.WithoutCancel(p.asking), p.machine, p.host, admin.SettingsChange{Assignments: missed}); err != nil {
+			p.log.Warn("cannot take the settings that this machine has missed", "reason", err)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.word.Merge(theirs.Wanted)
+	p.heard[other] = true
 	p.judge()
+	select {
+	case p.news <- struct{}{}:
+	default:
+	}
 	return nil
 }
 
-// judge lets passwords be taken, if enough hosts have been heard.
+// judge lets passwords be taken, if enough hosts have been heard. It needs the lock.
 func (p *comparison) judge() {
-	nodes := p.cluster.NodesOn(p.host)
-	isHeard := func(other int) bool { _, is := p.heard.Load(other); return is }
-	if slices.ContainsFunc(nodes, p.hasMajority) || len(nodes) == 0 && slices.ContainsFunc(p.others, isHeard) { // a spare has only metrics to show
-		p.cluster.WithholdPasswords(false)
+	nodes := p.machine.NodesOn(p.host)
+	if !slices.ContainsFunc(nodes, p.vouchesFor) && (len(nodes) > 0 || len(p.heard) == 0 || !p.hasAsked) { // a spare has only metrics to show
+		return
+	}
+	p.machine.WithholdPasswords(false)
+	if !slices.ContainsFunc(nodes, func(n deploy.Node) bool { return !p.vouchesFor(n) }) {
 		p.stop()
 	}
 }
 
-// hasMajority reports whether most of a node's group has been heard. Embedded and absent nodes need not be.
-func (p *comparison) hasMajority(own deploy.Node) bool {
+// vouchesFor reports whether a node may rely on what has been heard. Embedded and absent nodes need not be. It needs the lock.
+func (p *comparison) vouchesFor(own deploy.Node) bool {
 	lead := 0
-	for _, n := range p.cluster.Group(own.Group) {
-		if _, isHeard := p.heard.Load(n.Host); isHeard || n == own {
+	for _, n := range p.machine.Group(own.Group) {
+		if p.heard[n.Host] || n.Host == own.Host {
 			lead++
-		} else if h := p.cluster.Hosts[n.Host]; !h.Embedded && !slices.Contains(p.absent, h.Machine) {
+		} else if h := p.machine.Hosts[n.Host]; !h.Embedded && !slices.Contains(p.absent, h.Machine) {
 			lead--
 		}
 	}
-	return lead > 0
+	return len(p.others) == 0 || lead > 0 && p.hasAsked && p.secretAge <= p.machine.SecretAge()
+}
+
+// oldDisks is how many old disks a node must allow for: the highest of the value that its host started with and the
+// latest one, or a minority if it cannot rely on those yet.
+func (p *comparison) oldDisks(n deploy.Node, started deploy.Count) (most int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	latest := p.machine.Current().OldDisks
+	if missed, is := p.word.Since(p.machine.Wanted())["old_disks"]; is {
+		latest = deploy.Count(missed.Value)
+	}
+	for _, setting := range []deploy.Count{started, latest} {
+		count, isSet := setting.Value()
+		if !isSet || !p.vouchesFor(n) {
+			return p.machine.MostOldDisks()
+		}
+		most = max(most, count)
+	}
+	return most
 }

@@ -3,8 +3,10 @@ package serve
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
 	"instep/runtime/declare"
 	"instep/runtime/node"
 	"instep/runtime/schema"
@@ -14,11 +16,13 @@ import (
 type operator struct {
 	*caller
 	book *declare.OrderBook
+	// oldDisks is the count that the node was last given, or -1.
+	oldDisks int64
 }
 
 func newOperator(d *node.Design, resource schema.Resource) (*operator, error) {
 	book, err := declare.NewOrderBook(d.Schema, resource, d.Declared.Ports[resource.Name].Orders)
-	return &operator{newCaller(resource), book}, err
+	return &operator{newCaller(resource), book, -1}, err
 }
 
 // give queues an order, if the design takes it. Nobody waits for the reply.
@@ -30,15 +34,24 @@ func (o *operator) give(order string, id int64) (queued bool) {
 	return o.queue(newCall(), body) == nil
 }
 
-// tellOldDisks gives the nodes that setting, if the cluster has it. A design that takes no such order is only more careful.
+// tellOldDisks tells the nodes of a change in how many they must allow for. A design that takes no such order is only more careful.
 func (s *server) tellOldDisks() {
-	count, isSet := s.config.Cluster.OldDisks.Value()
-	for _, o := range s.orders {
-		if isSet && !o.give(declare.OldDisks, count) {
-			s.config.Log.Warn("old_disks has no effect, since the design declares no such order")
-			return
-		}
+	if s.machine.OldDisks == "" {
+		return
 	}
+	for id, o := range s.orders {
+		count := s.comparison.oldDisks(s.machine.Nodes[id], s.machine.OldDisks)
+		if count != o.oldDisks && !o.give(declare.OldDisks, count) {
+			s.config.Log.Warn("old_disks has no effect, since the design declares no such order", "node", id)
+		}
+		o.oldDisks = count
+	}
+}
+
+// hasNoOldDisks reports whether all the host's nodes may rely on a promise that no disk goes back.
+func (s *server) hasNoOldDisks() bool {
+	return s.machine.OldDisks == "0" &&
+		!slices.ContainsFunc(s.machine.NodesOn(s.config.Host), func(n deploy.Node) bool { return s.comparison.oldDisks(n, s.machine.OldDisks) > 0 })
 }
 
 // order serves the tools' orders.

@@ -71,7 +71,7 @@ func (s *server) register(ctx context.Context) error {
 	})
 	s.untilClosed(func(ctx context.Context) {
 		for !s.registry.MayLink() {
-			if s.config.Needs.Waived || s.machine.OldDisks == "0" || os.Remove(s.machine.Consent(s.config.Host)) == nil {
+			if s.config.Needs.Waived || s.hasNoOldDisks() || os.Remove(s.machine.Consent(s.config.Host)) == nil {
 				s.waiveRegistering()
 			}
 			if machine.Sleep(ctx, consentEvery) != nil {

@@ -112,21 +112,25 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	if err != nil {
 		return nil, err
 	}
+	messages := outlet.New(log)
+	log = messages.Logger().With("host", o.id)
+	comparison := newComparison(m, o.id, o.absent, log)
+	comparison.askAll()
+	m.Settings = m.Current().Settings
 	o.Format = versions.Folder{Cluster: m.Cluster}.Format(context.Background(), d.Schema.Hash)
 	o.Retain = m.RetainMiB << 20
 	o.DiskBudget = m.DiskMiB << 20
 	o.DiskSharers = diskSharers(m.Cluster, o.id)
-	messages := outlet.New(log)
 	s := &server{
 		messages: messages,
-		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: messages.Logger().With("host", o.id), Options: o.Options},
+		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log, Options: o.Options},
 		machine:  m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
 		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){messages.Flush, lock.Release},
 		recalls: make(chan struct{}), errands: make(chan func()), tookOver: make(chan struct{}),
 		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)), troubles: troubles{spells: map[int]*spell{}},
 	}
 	s.parent = &handover.Parent{Cluster: m.Cluster, ID: o.id}
-	s.comparison = newComparison(m.Cluster, o.id, o.absent)
+	s.comparison = comparison
 	s.closers = append(s.closers, s.comparison.stop)
 	if err := s.openDisk(); err != nil {
 		s.close()
@@ -294,7 +298,8 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	err = s.startSource()
 	s.followMemory()
 	s.startAdvice()
-	s.tellOldDisks()
+	s.followSettings()
+	s.untilClosed(s.followComparison)
 	s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
 	tune.Recovered()
 	go releaseRecovery()

@@ -7,6 +7,7 @@ import (
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
 )
 
@@ -17,7 +18,19 @@ func (s *server) noteWanted(_ context.Context, w deploy.Wanted) (deploy.Wanted, 
 
 // changeSettings answers once the settings are on disk, and those that need no restart are in force.
 func (s *server) changeSettings(ctx context.Context, change admin.SettingsChange) (admin.SavedSettings, error) {
-	saved, err := s.machine.Edit(func(c *deploy.Cluster) error {
+	saved, err := saveSettings(ctx, s.machine, s.config.Host, change)
+	if err != nil {
+		return admin.SavedSettings{}, err
+	}
+	if !change.IsTrial {
+		err = s.doEvenIfWaiting(ctx, s.followSettings)
+	}
+	return admin.SavedSettings{Settings: saved.Settings, AreAhead: saved.NeedRestart(s.machine.Settings)}, err
+}
+
+// saveSettings changes the cluster file of a host's machine.
+func saveSettings(ctx context.Context, m machine.Machine, host int, change admin.SettingsChange) (*deploy.Cluster, error) {
+	return m.Edit(func(c *deploy.Cluster) error {
 		next := c.Settings
 		if err := next.Assign(change.Assignments...); err != nil {
 			return err
@@ -25,7 +38,7 @@ func (s *server) changeSettings(ctx context.Context, change admin.SettingsChange
 			return fmt.Errorf("its machine has no checker; first copy the program instep to %s there", c.Tool())
 		} else if next == c.Settings {
 			return nil
-		} else if err := s.machine.RequireKnown(ctx, next, c.Hosts[s.config.Host].Machine); err != nil {
+		} else if err := m.RequireKnown(ctx, next, c.Hosts[host].Machine); err != nil {
 			return err
 		}
 		if !change.IsTrial {
@@ -33,19 +46,29 @@ func (s *server) changeSettings(ctx context.Context, change admin.SettingsChange
 		}
 		return nil
 	})
-	if err != nil {
-		return admin.SavedSettings{}, err
+}
+
+// followSettings puts those of the saved settings in force that need no restart, and a higher old_disks.
+func (s *server) followSettings() {
+	if current := s.machine.Current(); current.Strictness() != s.config.Cluster.Strictness() {
+		next := *s.config.Cluster
+		next.StrictWrites, next.StrictLibraries = current.StrictWrites, current.StrictLibraries
+		s.config.Cluster = &next
+		for _, r := range s.routers {
+			r.Reconfigure(&next)
+		}
 	}
-	if !change.IsTrial {
-		err = s.doEvenIfWaiting(ctx, func() {
-			next := *s.config.Cluster
-			current := s.machine.Current()
-			next.StrictWrites, next.StrictLibraries = current.StrictWrites, current.StrictLibraries
-			s.config.Cluster = &next
-			for _, r := range s.routers {
-				r.Reconfigure(&next)
-			}
-		})
+	s.tellOldDisks()
+}
+
+// followComparison has the loop follow the settings whenever another host has been heard.
+func (s *server) followComparison(ctx context.Context) {
+	for {
+		select {
+		case <-s.comparison.news:
+			_ = s.do(ctx, s.followSettings) // it fails only if the host stops
+		case <-ctx.Done():
+			return
+		}
 	}
-	return admin.SavedSettings{Settings: saved.Settings, AreAhead: saved.NeedRestart(s.machine.Settings)}, err
 }

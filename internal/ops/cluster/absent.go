@@ -99,8 +99,8 @@ func (f *Folder) leaveWord(ctx context.Context, values map[string]string, someAr
 
 // leaveFirstWord follows a change that every machine has. It has them note the values of those keys that have no word yet,
 // so that a machine whose disk goes back to a snapshot, with its cluster file, finds them too.
-func (f *Folder) leaveFirstWord(ctx context.Context, values map[string]string, keys []string) error {
-	if f.Local() || len(keys) == 0 {
+func (f *Folder) leaveFirstWord(ctx context.Context, values map[string]string) error {
+	if f.Local() {
 		return nil
 	}
 	latest, err := f.exchangeWanted(ctx, deploy.Wanted{})
@@ -110,9 +110,9 @@ func (f *Folder) leaveFirstWord(ctx context.Context, values map[string]string, k
 		return err
 	}
 	made := deploy.Wanted{}
-	for _, key := range keys {
+	for key, value := range values {
 		if latest[key].Number == 0 {
-			made[key] = deploy.Change{Number: 1, Value: values[key]}
+			made[key] = deploy.Change{Number: 1, Value: value}
 		}
 	}
 	return f.noteEverywhere(ctx, made)

@@ -51,14 +51,12 @@ func (f *Folder) MakeMissedChanges(ctx context.Context, name string, timeout tim
 
 // makeChanges makes some changes for the hosts of this folder. The version comes first, since only that may know a setting.
 func (f *Folder) makeChanges(ctx context.Context, s *Status, own []int, missed deploy.Wanted, timeout time.Duration, progress func(string, ...any)) error {
-	var assignments []string
-	for key, change := range missed {
-		if key != deploy.DesignKey {
-			assignments = append(assignments, key+"="+change.Value)
-		} else if err := f.takeVersion(ctx, own, s.holderOf(key, change.Value), change.Value, timeout); err != nil {
+	if change, isMissed := missed[deploy.DesignKey]; isMissed {
+		if err := f.takeVersion(ctx, own, s.holderOf(deploy.DesignKey, change.Value), change.Value, timeout); err != nil {
 			return err
 		}
 	}
+	assignments := missed.Assignments()
 	if len(assignments) == 0 {
 		return nil
 	}

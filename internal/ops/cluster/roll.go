@@ -162,7 +162,7 @@ func (r *roller) recallStragglers(ctx context.Context) {
 		}
 	}
 	if someAreBehind && r.absence(others) != nil {
-		_ = r.leaveFirstWord(ctx, map[string]string{deploy.DesignKey: r.source.hash()}, []string{deploy.DesignKey}) // or they are refused
+		_ = r.leaveFirstWord(ctx, map[string]string{deploy.DesignKey: r.source.hash()}) // or they are refused
 	}
 }
 

@@ -41,7 +41,7 @@ func (f *Folder) Set(ctx context.Context, assignments []string, timeout time.Dur
 	restarted, failure := f.enforceSettings(ctx, present, assignments, timeout, progress)
 	switch strict := strictKeys(assignments); {
 	case !isAbsence && failure == nil:
-		return restarted, f.leaveFirstWord(ctx, valuesOf(assignments), strict)
+		return restarted, f.leaveFirstWord(ctx, valuesOf(assignments))
 	case !isAbsence:
 		return restarted, failure
 	case failure != nil:

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -232,15 +233,16 @@ func (c *Client) Exchange(ctx context.Context, host int, offer deploy.Roster) (h
 // Offer is what is sent to RosterPath.
 type Offer struct {
 	deploy.Roster
-	// From is the host that sends it, if that only compares credentials.
+	// From is the host that sends it, if that only compares credentials and settings.
 	From *int `json:",omitempty"`
+	// Wanted is then as in that host's Report.
+	Wanted deploy.Wanted `json:",omitempty"`
 }
 
-// Compare shows a host the credentials of another, for which the client speaks, and gives the host's roster.
-func (c *Client) Compare(ctx context.Context, host, from int) (held deploy.Roster, err error) {
+// Compare shows a host the offer of another, for which the client speaks, and gives the host's own.
+func (c *Client) Compare(ctx context.Context, host int, offer Offer) (held Offer, err error) {
 	ctx, cancel := withAskTimeout(ctx)
 	defer cancel()
-	offer := Offer{c.cluster.Roster(), &from}
 	offer.Revision, offer.Nodes = 0, nil // so that release 0.4.0 takes nothing of it
 	err = c.call(ctx, host, RosterPath, offer, &held)
 	return held, err
@@ -376,7 +378,8 @@ func refusal(host int, response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 	switch reason := string(bytes.TrimSpace(body)); {
 	case response.StatusCode != http.StatusGone || response.Request.URL.Path != challengePath:
-		return &Refusal{host, response.StatusCode, reason}
+		age, _ := strconv.Atoi(response.Header.Get(secretAgeHeader)) // 0 if there is none
+		return &Refusal{host, response.StatusCode, reason, age}
 	case reason == ErrRemoved.Error():
 		return ErrRemoved
 	}
@@ -387,6 +390,8 @@ func refusal(host int, response *http.Response) error {
 type Refusal struct {
 	Host, Status int
 	Reason       string
+	// SecretAge is that of the host's secret, if it has turned the caller's down.
+	SecretAge int
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("host %d: %s", r.Host, r.Reason) }

@@ -29,6 +29,8 @@ const (
 	signatureHeader = "Instep-Signature"
 	// senderHeader has the id and the generation of a host for whose machine the caller speaks.
 	senderHeader = "Instep-Sender"
+	// secretAgeHeader lets a caller that is turned down tell which side is out of date.
+	secretAgeHeader = "Instep-Secret-Age"
 )
 
 // signed is what a request's signature covers.
@@ -73,6 +75,7 @@ func Guard(c *deploy.Cluster, limit int64, mayLook func(*http.Request) bool, nex
 			reason := "the credentials are wrong or missing"
 			if r.Header.Get(signatureHeader) != "" {
 				reason += "; if a machine has been replaced since this folder was copied, take " + deploy.FileName + " from one that runs"
+				w.Header().Set(secretAgeHeader, strconv.Itoa(c.SecretAge()))
 			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="instep"`)
 			http.Error(w, reason, http.StatusUnauthorized)

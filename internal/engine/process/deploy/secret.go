@@ -63,6 +63,9 @@ func (c *Cluster) WasRemoved(machine string) bool {
 // AcceptsDeparted reports whether a secret still works that is on the disk of a machine which has left.
 func (c *Cluster) AcceptsDeparted() bool { return c.oldestSecret() < c.Departures() }
 
+// SecretAge is the number of Departures before the secret that the cluster shows now.
+func (c *Cluster) SecretAge() int { return ageOf(c.Current().Secret) }
+
 func ageOf(secret string) int {
 	prefix, _, _ := strings.Cut(secret, ".")
 	age, err := strconv.Atoi(prefix)

@@ -177,13 +177,16 @@ func (s Settings) validate() error {
 	return nil
 }
 
+// MostOldDisks is the highest value of OldDisks, and its default.
+func (c *Cluster) MostOldDisks() int64 { return int64(c.Replicas-1) / 2 }
+
 // Admits refuses settings that do not fit the cluster.
 func (c *Cluster) Admits(s Settings) error {
 	if s.PreferZone != "" && !slices.ContainsFunc(c.Hosts, func(h Host) bool { return h.Zone == s.PreferZone }) {
 		return fmt.Errorf("prefer_zone is %q, and no machine is in that zone", s.PreferZone)
 	}
-	if count, isSet := s.OldDisks.Value(); s.OldDisks != "" && (!isSet || 2*count >= int64(c.Replicas)) {
-		return fmt.Errorf("old_disks is from 0 to %d with %d replicas, not %q", (c.Replicas-1)/2, c.Replicas, s.OldDisks)
+	if count, isSet := s.OldDisks.Value(); s.OldDisks != "" && (!isSet || count > c.MostOldDisks()) {
+		return fmt.Errorf("old_disks is from 0 to %d with %d replicas, not %q", c.MostOldDisks(), c.Replicas, s.OldDisks)
 	}
 	return s.validate()
 }

@@ -11,7 +11,7 @@ import (
 // DesignKey, in Wanted, has the hash of a version. The other keys are those of Settings.
 const DesignKey = "design"
 
-// Wanted is the changes that were finished without some machine, or on which safety rests, by key. A machine notes one only once it has made it,
+// Wanted is the changes of the settings and of the version, by key. A machine notes one only once it has made it,
 // so one that finds a later change at another machine has missed or lost that. See journal/absent-machines.md.
 type Wanted map[string]Change
 
@@ -30,6 +30,16 @@ func (w Wanted) Since(other Wanted) Wanted {
 		}
 	}
 	return later
+}
+
+// Assignments gives the changes of settings, each as KEY=VALUE.
+func (w Wanted) Assignments() (assignments []string) {
+	for key, change := range w {
+		if key != DesignKey {
+			assignments = append(assignments, key+"="+change.Value)
+		}
+	}
+	return assignments
 }
 
 // Merge takes the later changes of other.
