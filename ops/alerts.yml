@@ -10,8 +10,19 @@ groups:
           summary: A recorded event of {{ $labels.job }} is not allowed by its design.
           action: Run instep status, which names the first bad event.
 
+      # A repair or a resize starts new hosts. Until those are scraped, their nodes must not be taken for missing.
+      - alert: InstepHostNotScraped
+        expr: max by (job, group) (instep_reached_nodes) > count by (job, group) (instep_node_failed)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: A host of group {{ $labels.group }} runs, and is not scraped.
+          action: Add the admin addresses that instep status --json has to the job.
+
       - alert: InstepGroupDown
-        expr: max by (job, group) (instep_node_status{variable="serving"}) == 0
+        expr: |
+          max by (job, group) (instep_node_status{variable="serving"}) == 0
+          unless on (job, group) (instep_node_status{variable="leader"} > 0 and on (job, group) ALERTS{alertname="InstepHostNotScraped"})
         for: 30s
         labels: { severity: page }
         annotations:
@@ -47,6 +58,7 @@ groups:
         expr: |
           count by (job, group) (instep_node_status{variable="sure"} == 1)
           == on (job) group_left floor(max by (job) (instep_replicas > 2) / 2) + 1
+          unless on (job, group) ALERTS{alertname="InstepHostNotScraped"}
         for: 10m
         labels: { severity: page }
         annotations:

@@ -75,3 +75,18 @@ tests:
       - { expr: &alerts count by (severity) (ALERTS), eval_time: 0m }
       - { expr: *alerts, eval_time: 1m, exp_samples: [{ labels: '{severity="ticket"}', value: 1 }] }
       - { expr: *pages, eval_time: 2m, exp_samples: [{ labels: '{alertname="InstepCertificateExpiring"}', value: 1 }] }
+
+  - name: a repair has made a host that is not scraped; it leads, and later nobody does
+    interval: 1m
+    input_series:
+      - { series: 'instep_replicas{job="instep"}', values: 3x20 }
+      - { series: 'instep_reached_nodes{job="instep", group="0"}', values: 3x20 }
+      - { series: 'instep_node_failed{job="instep", group="0", node="0"}', values: 0x20 }
+      - { series: 'instep_node_failed{job="instep", group="0", node="1"}', values: 0x20 }
+      - { series: 'instep_node_status{job="instep", group="0", node="0", variable="sure"}', values: 1x20 }
+      - { series: 'instep_node_status{job="instep", group="0", node="1", variable="sure"}', values: 1x20 }
+      - { series: 'instep_node_status{job="instep", group="0", node="0", variable="serving"}', values: 0x20 }
+      - { series: 'instep_node_status{job="instep", group="0", node="0", variable="leader"}', values: 3x15 0x4 }
+    promql_expr_test:
+      - { expr: *alerts, eval_time: 14m, exp_samples: [{ labels: '{severity="ticket"}', value: 1 }] }
+      - { expr: *pages, eval_time: 18m, exp_samples: [{ labels: '{alertname="InstepGroupDown", group="0"}', value: 1 }] }

@@ -20,9 +20,17 @@ import (
 func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	var stats host.Stats
 	var nodes []host.NodeReport
+	reached := map[int]int{} // by group
 	clients := map[string]port.Stats{}
 	if s.do(r.Context(), func() {
 		stats, nodes = s.host.Stats(), s.shownNodes()
+		for _, group := range s.config.Cluster.GroupsOn(s.config.Host) {
+			for _, n := range s.config.Cluster.Group(group) {
+				if n.Host == s.config.Host || s.isWell(n.Host) {
+					reached[group]++
+				}
+			}
+		}
 		for res, router := range s.routers {
 			clients[s.config.Design.Schema.Resources[res].Name] = router.Stats()
 		}
@@ -33,6 +41,10 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	p.host(stats)
 	p.nodes(nodes)
 	p.gauge("replicas", "Nodes in a group.", float64(s.machine.Replicas))
+	for group, count := range reached {
+		d := describe("reached_nodes", "Nodes of the group that are on this host, or on one that it finds well.", prometheus.Labels{"group": strconv.Itoa(group)})
+		p.add(d, prometheus.GaugeValue, float64(count))
+	}
 	p.clients(clients)
 	p.process(s.started)
 	p.memory(s.memory.Reading())
