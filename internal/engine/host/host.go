@@ -43,8 +43,8 @@ type Options struct {
 	KeepUnchecked bool
 	// DiskBudget is the most bytes that the data folder should take. The default is its share of the free space.
 	DiskBudget int64
-	// DiskSharers is how many hosts have their data folders on the same file system. The default is 1.
-	DiskSharers int
+	// DiskSharers is as Sharers in wal.Config.
+	DiskSharers float64
 	// MaxSegment bounds the size of the log's segments, if it is not 0.
 	MaxSegment int64
 	// EvenCheckpoints is as in wal.Options. Only the ratchet sets it: see journal/measuring-checking.md.

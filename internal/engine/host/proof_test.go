@@ -108,7 +108,7 @@ func TestHostsShareAllOfTheFreeSpace(t *testing.T) {
 	const sharers, size = 100, 100 << 20
 	r := newRig(t, 1, 1, 1, node.KindLink)
 	m := r.Machines[0]
-	m.Disk.Size, r.options.DiskSharers = size, sharers
+	m.Disk.Size, r.options.DiskSharers = size, float64(sharers)
 	m.Start()
 	if budget := m.Host.Stats().Log.Budget; budget > size/sharers {
 		t.Errorf("each of %d hosts on %d bytes has a budget of %d", sharers, size, budget)

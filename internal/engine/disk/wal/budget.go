@@ -64,7 +64,7 @@ func (c *Config) measure(last space) (space, error) {
 	}
 	free, total, err := c.Disk.Space()
 	s.low = free < min(total/20, maxReserve)
-	s.budget += free / int64(max(c.Sharers, 1)) // at a stop, all write their checkpoints at once
+	s.budget += int64(float64(free) / max(c.Sharers, 1)) // at a stop, all write their checkpoints at once
 	if c.Budget > 0 {
 		s.budget = min(s.budget, c.Budget)
 	}

@@ -27,8 +27,8 @@ type Options struct {
 	KeepUnchecked bool
 	// Budget is the most bytes that the data folder should take. It never takes more than its share of the disk's free space.
 	Budget int64
-	// Sharers is how many hosts have their data folders on this file system. The default is 1.
-	Sharers int
+	// Sharers is the inverse of its share of the free space. The default is 1.
+	Sharers float64
 	// MaxSegment bounds the size of a segment, which recovery may hold in memory whole,
 	// and of each of the tail's two buffers. The default and the most is 32 MiB.
 	MaxSegment int64

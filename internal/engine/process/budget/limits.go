@@ -69,12 +69,16 @@ func (l *Limits) share(limit int64, inside func(host int) bool) int64 {
 	if given := l.cluster.MemoryMiB << 20; given > 0 {
 		return min(given, limit)
 	}
-	// A host that has no node counts as having one. Others come and go while this one runs.
+	// A host that has no node takes the least budget from the others, which come and go while this one runs.
 	own := int64(max(len(l.cluster.NodesOn(l.host)), 1))
 	all := own
 	for _, host := range l.neighbours() {
-		if host != l.host && inside(host) {
-			all += int64(max(len(l.cluster.Current().NodesOn(host)), 1))
+		if host == l.host || !inside(host) {
+			continue
+		}
+		nodes := len(l.cluster.Current().NodesOn(host))
+		if all += int64(nodes); nodes == 0 {
+			limit -= deploy.MinMemoryMiB << 20
 		}
 	}
 	return limit / all * own
