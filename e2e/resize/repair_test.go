@@ -99,3 +99,15 @@ func TestRivalRepairsMakeOneBlankNodeWhichOpensNoGroup(t *testing.T) {
 		t.Error(hosts)
 	}
 }
+
+func TestARepairHeedsASettingThatComesWhileItWaits(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, "groups = 1\nreplicas = 3\nno_check = true\nno_copy = true\nrepair_after = '1h'")
+	f.join("m4")
+	repairer := f.open("m4")
+	f.instep("set", "repair_after=0s").ends(0)
+	f.cutPower("m1")
+	f.eventually("the group has a new leader", func() bool { return len(f.status().AtRisk) == 1 })
+	_, err := repairer.Repair(t.Context(), "m2", []string{"m1"}, cluster.ResizeOptions{Timeout: time.Minute, Progress: t.Logf})
+	f.requireSaid(fmt.Sprint(err), "repair_after has been set to 0s")
+}

@@ -30,18 +30,20 @@ var errClosed = errors.New("this host is closed, since its nodes have moved")
 func (s *server) handleMoves(mux *http.ServeMux) {
 	mux.Handle("POST "+admin.ReleasePath, endpoint(s.parent.Release))
 	mux.Handle("POST "+admin.MobilityPath, endpoint(s.mobility))
+	mux.Handle("POST "+admin.VotePath, endpoint(func(_ context.Context, b deploy.Ballot) (deploy.Vote, error) { return s.machine.Vote(b) }))
 	mux.Handle("POST "+admin.ReclaimPath, endpoint(func(context.Context, bool) (bool, error) {
 		s.reclaims.Store(true)
 		return true, nil
 	}))
 }
 
-func (s *server) mobility(ctx context.Context, _ bool) (admin.Mobility, error) {
-	if from, _ := (versions.Folder{Cluster: s.machine.Cluster}).UnderWay(); from != "" {
-		return admin.Mobility{}, errors.New("an upgrade is under way; first run it to its end")
+func (s *server) mobility(ctx context.Context, scope admin.Scope) (m admin.Mobility, _ error) {
+	from, _ := versions.Folder{Cluster: s.machine.Cluster}.UnderWay()
+	if m.IsUpgrading = from != ""; m.IsUpgrading && scope == admin.AnyMove {
+		return m, admin.ErrUpgrading
 	}
 	d := s.config.Design
-	m := admin.Mobility{Rebuilds: !slices.ContainsFunc(d.Roles, func(r node.Role) bool { return !r.ReadsBoot }) && !slices.ContainsFunc(d.Schema.Roles, stopsIfBlank)}
+	m.Rebuilds = !slices.ContainsFunc(d.Roles, func(r node.Role) bool { return !r.ReadsBoot }) && !slices.ContainsFunc(d.Schema.Roles, stopsIfBlank)
 	return m, s.machine.RequireMovesKnown(ctx, s.machine.Hosts[s.config.Host].Machine)
 }
 

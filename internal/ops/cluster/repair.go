@@ -21,8 +21,9 @@ func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o Re
 	if len(silent) == 0 {
 		return nil, errors.New("another machine is to repair them")
 	}
+	delay := f.RepairDelay()
 	reached := progressByGroup(f.Status(ctx)) // before the wait, since under load every follower is a little behind
-	_, s, err := f.findLost(ctx, f.HostIDs(), min(lostAfter, f.RepairDelay()))
+	_, s, err := f.findLost(ctx, f.HostIDs(), min(lostAfter, delay))
 	if err != nil {
 		return nil, err
 	} else if _, _, err := planRepair(f.Cluster, s, reached, silent); err != nil { // without the lock, which an operator may need
@@ -43,6 +44,8 @@ func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o Re
 		name, planned, err := planRepair(c, f.Status(ctx), reached, silent)
 		if err != nil {
 			return nil, err
+		} else if now := c.Current().RepairDelay(); now > delay || now == 0 && delay > 0 {
+			return nil, fmt.Errorf("repair_after has been set to %v meanwhile", now)
 		} else if err := certifyGoals(planned); err != nil {
 			return nil, err
 		}
@@ -88,11 +91,28 @@ func planRepair(c *deploy.Cluster, s *Status, reached map[int]int64, silent []st
 	for _, name := range silent {
 		if !slices.ContainsFunc(dead, func(m MachineState) bool { return m.Name == name }) {
 			err = fmt.Errorf("%s answers, or has no node", name)
+		} else if s.isReachedByPeers(name) {
+			err = fmt.Errorf("%s does not answer here, but half of its peers or more still reach it", name)
 		} else if planned, err = planRemoval(c, s, reached, name); err == nil {
 			return name, planned, nil
 		}
 	}
 	return "", nil, err
+}
+
+// isReachedByPeers reports whether a machine does not hang, and at least half of the peers that answer have links to it.
+func (s *Status) isReachedByPeers(name string) bool {
+	linked, all := 0, 0
+	for _, host := range s.table.HostsOf(name) {
+		for _, peer := range s.table.Peers(host) {
+			if report := s.reports[peer]; report != nil {
+				if all++; slices.Contains(report.Connected, host) && !slices.Contains(s.hung, host) {
+					linked++
+				}
+			}
+		}
+	}
+	return linked > 0 && 2*linked >= all
 }
 
 // planRemoval refuses unless each group of a machine serves and lacks no other node, and its nodes can go to machines that are well.

@@ -77,6 +77,13 @@ func TestWhenASilentMachineIsRepaired(t *testing.T) {
 			t.Errorf("a peer at %d gave %v", progress, err)
 		}
 	}
+	linkedTo := func(peers int) *Status {
+		s := statusWithout(spared, victim)
+		for _, n := range spared.Group(0)[1:][:peers] {
+			s.reports[n.Host].Connected = spared.HostsOf(victim)
+		}
+		return s
+	}
 	for _, c := range []struct {
 		want    string
 		cluster *deploy.Cluster
@@ -88,6 +95,9 @@ func TestWhenASilentMachineIsRepaired(t *testing.T) {
 		{"to others", spared, statusWithout(spared, victim, "m20")},
 		{"to others", spared, with(statusWithout(spared, victim), func(s *Status) { s.reports[20].Design = "an earlier one" })},
 		{"answers", spared, statusWithout(spared, far)},
+		{"to m20", spared, linkedTo(1)},
+		{"still reach it", spared, linkedTo(2)},
+		{"to m20", spared, with(linkedTo(4), func(s *Status) { s.hung = spared.HostsOf(victim) })},
 		{"may be a partition", spared, statusWithout(spared, victim, far, farther)},
 		{"lacks another node", spared, statusWithout(spared, victim, peer)},
 		{"lacks another node", spared, with(statusWithout(spared, victim), func(s *Status) { s.Nodes[full.NodeID(0, 1)].Unsure = true })},

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/placement"
 	"instep/internal/engine/process/verdict"
@@ -104,10 +105,14 @@ func (f *Folder) resizeLocked(ctx context.Context, o ResizeOptions) (_ *Resized,
 // plan gives the nodes their goals.
 func (r *resize) plan(ctx context.Context) error {
 	r.passOverHung(ctx)
-	mobility, err := r.requireMobile(ctx)
+	mobility, err := r.askMobility(ctx, admin.OnlyDead)
 	if err != nil {
 		return err
+	} else if mobility.IsUpgrading && len(r.Removed) == 0 {
+		return errUpgrading
 	} else if _, err := r.catchUp(ctx, r.HostIDs(), nil); err != nil {
+		return err
+	} else if err := r.settleOrphans(ctx); err != nil {
 		return err
 	}
 	r.Removed = slices.DeleteFunc(slices.Clone(r.Removed), r.WasRemoved) // an earlier run has forgotten it
@@ -121,8 +126,36 @@ func (r *resize) plan(ctx context.Context) error {
 		planned, err := c.Resize(r.Added, r.Removed)
 		if err != nil {
 			return nil, err
+		} else if mobility.IsUpgrading && slices.ContainsFunc(planned.Nodes, func(n deploy.Node) bool { return n.Goal != "" && !r.dead[n.Host] }) {
+			return nil, errUpgrading
 		}
 		return planned, certifyGoals(planned)
+	})
+}
+
+// errUpgrading refuses all moves but those off dead machines, for which the upgrade may be waiting.
+var errUpgrading = fmt.Errorf("nothing was changed: %w", admin.ErrUpgrading)
+
+// settleOrphans notes that those moves are over whose new hosts run their nodes, and whose old ones are silent.
+func (r *resize) settleOrphans(ctx context.Context) error {
+	if len(r.Pending()) == 0 {
+		return nil
+	}
+	s := r.Status(ctx)
+	arrived := slices.DeleteFunc(r.Pending(), func(h int) bool {
+		return r.Hosts[h].Stage != placement.Arriving || s.reports[h] == nil || !s.silent[r.Hosts[h].Parent]
+	})
+	if len(arrived) == 0 {
+		return nil
+	}
+	return r.revise(ctx, func(c *deploy.Cluster) (*deploy.Cluster, error) {
+		return c.Revised(func(next *deploy.Roster) {
+			for _, host := range arrived {
+				if c.Hosts[host].IsPending() {
+					next.Hosts[host].Stage = placement.Open
+				}
+			}
+		})
 	})
 }
 

@@ -71,7 +71,10 @@ func (f *Folder) restartInRounds(ctx context.Context, hosts []int, timeout time.
 	rounds := f.rounds(s.failedFirst(due))
 	for i, round := range rounds {
 		progress("round %d of %d: %d of %d hosts", i+1, len(rounds), len(round), len(due))
-		if err := f.restartTogether(ctx, round, lost, timeout); err != nil {
+		err := f.restartTogether(ctx, round, lost, timeout)
+		if refused, isRefusal := errors.AsType[*admin.Refusal](err); isRefusal && i > 0 {
+			return &Unfinished{fmt.Sprintf("The restart has stopped in round %d of %d: %v", i+1, len(rounds), refused)}
+		} else if err != nil {
 			return err
 		}
 	}
@@ -169,6 +172,7 @@ const turnPause = 200 * time.Millisecond
 // tellInTurn tells hosts to restart once their groups are whole. It gives the start of each process that took the order.
 func (f *Folder) tellInTurn(ctx context.Context, hosts []int, lost lostHosts) (map[int]time.Time, error) {
 	told := map[int]time.Time{}
+	var doubtful []int // their answers were lost
 	for {
 		s, err := f.await(ctx, func(s *Status) (bool, error) {
 			mustStay := func(h int) bool { return s.reports[h] == nil || !lost.leaveRoomFor(s, h) }
@@ -177,12 +181,14 @@ func (f *Folder) tellInTurn(ctx context.Context, hosts []int, lost lostHosts) (m
 		if err != nil {
 			return nil, err
 		}
+		hosts = slices.DeleteFunc(slices.Clone(hosts), func(h int) bool { return slices.Contains(doubtful, h) && !s.reports[h].Started.Equal(told[h]) })
 		failed := admin.Each(hosts, func(host int) error { return f.restartInTurn(ctx, s, host) })
 		for _, host := range hosts {
-			if failed[host] == nil {
-				told[host] = s.reports[host].Started
-			} else if !errors.Is(failed[host], admin.ErrOutOfTurn) {
+			told[host] = s.reports[host].Started
+			if _, isRefusal := errors.AsType[*admin.Refusal](failed[host]); isRefusal {
 				return nil, failed[host]
+			} else if failed[host] != nil && !errors.Is(failed[host], admin.ErrOutOfTurn) {
+				doubtful = append(doubtful, host)
 			}
 		}
 		if len(failed) == 0 {

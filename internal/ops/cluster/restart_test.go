@@ -3,12 +3,19 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"instep/internal/engine/process/admin"
 )
 
 // outages gives the times from each of a host's stops to its next start, as it has logged them.
@@ -91,5 +98,29 @@ func TestARestartGoesOnWithoutDeadMachinesWhileAMajorityStays(t *testing.T) {
 				t.Errorf("hosts %v were restarted", restarted)
 			}
 		})
+	}
+}
+
+func TestARestartOutlastsALostOrderAndALostAnswer(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	host := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.Hosts[0].Admin})
+	host.Transport = &http.Transport{DisableKeepAlives: true}
+	host.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	var orders atomic.Int32
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != admin.TurnPath {
+			host.ServeHTTP(w, r)
+			return
+		} else if orders.Add(1) > 1 {
+			host.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		panic(http.ErrAbortHandler)
+	}))
+	defer relay.Close()
+	f.Hosts[0].Admin = relay.Listener.Addr().String()
+	succeed(t, f.restartInRounds(t.Context(), f.HostIDs(), time.Minute, t.Logf))
+	if f.stop(0); len(outages(f.folders[0], 0)) != 1 {
+		t.Errorf("the host was down at %v", outages(f.folders[0], 0))
 	}
 }

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
@@ -18,44 +21,132 @@ import (
 // mostRivals is how often a change of the placement is made anew because another has come between.
 const mostRivals = 200
 
-// revise changes the placement in the folder and on one host, from which it spreads. That is the first which answers, and
-// it takes a change only of the roster that it has. So commands that run at once take turns, and change may be called again.
+// revise changes the placement in the folder and on one host, from which it spreads. Most machines with nodes must first
+// have voted for that change, and for no rival. So commands that run at once take turns, and change may be called again.
 func (f *Folder) revise(ctx context.Context, change func(*deploy.Cluster) (*deploy.Cluster, error)) (err error) {
-	for range mostRivals {
-		err = f.reviseOnce(ctx, change)
-		if _, isRefusal := errors.AsType[*admin.Refusal](err); !isRefusal && !errors.Is(err, errOtherContent) {
+	p := &proposer{Folder: f, change: change}
+	for try := range mostRivals {
+		if err = p.try(ctx); !isRivalry(err) {
 			return err
-		} else if err := machine.Sleep(ctx, rand.N(turnPause)); err != nil {
+		} else if err := machine.Sleep(ctx, rand.N(turnPause<<min(try, 3))); err != nil {
 			return err
 		}
 	}
 	return err
 }
 
-func (f *Folder) reviseOnce(ctx context.Context, change func(*deploy.Cluster) (*deploy.Cluster, error)) error {
-	hosts := f.HostIDs()
-	held, failed := f.survey(ctx, hosts)
+func isRivalry(err error) bool {
+	refused, isRefusal := errors.AsType[*admin.Refusal](err)
+	return isRefusal && refused.Status == http.StatusConflict || errors.Is(err, errOtherContent) || errors.Is(err, deploy.ErrOvertaken)
+}
+
+// proposer is one call of revise.
+type proposer struct {
+	*Folder
+	change  func(*deploy.Cluster) (*deploy.Cluster, error)
+	own     *deploy.Cluster // its last proposal, which a rival may carry through
+	highest int64           // of the ballots that it knows
+}
+
+func (p *proposer) try(ctx context.Context) error {
+	hosts := p.HostIDs()
+	held, failed := p.survey(ctx, hosts)
 	hosts = slices.DeleteFunc(hosts, func(h int) bool { return failed[h] != nil })
-	active := slices.DeleteFunc(f.Machines(), func(name string) bool { return len(f.NodesOf(name)) == 0 })
-	heard := slices.DeleteFunc(f.machinesOf(hosts), func(name string) bool { return len(f.NodesOf(name)) == 0 })
-	if 2*len(heard) <= len(active) {
-		return fmt.Errorf("%w: only %d of the %d machines with nodes answer: %v", ErrUnconfirmed, len(heard), len(active), firstError(failed))
-	} else if err := f.buildOn(held, nil); err != nil {
+	known := *p.Cluster
+	if err := p.buildOn(held, nil); err != nil || p.own != nil && p.HasPlacementOf(p.own) {
 		return err
 	}
-	next, err := change(f.Cluster)
-	if err != nil || !f.LacksMovesOf(next.Roster()) {
+	voters := p.OnePerMachine(p.ofActiveMachines(hosts))
+	if isShort := !p.areMost(voters); isShort && !p.HasPlacementOf(&known) { // there may be others to ask
+		return deploy.ErrOvertaken
+	} else if isShort {
+		return fmt.Errorf("%w: only %d of the %d machines with nodes answer: %v",
+			ErrUnconfirmed, len(voters), len(p.machinesOf(p.ofActiveMachines(p.HostIDs()))), firstError(failed))
+	}
+	next, err := p.change(p.Cluster)
+	if err != nil || !p.LacksMovesOf(next.Roster()) {
 		return err
 	} else if len(next.ShareRows) == 0 {
-		next.ShareRows = verdict.Rows(verdict.Shares(f.Cluster))
+		next.ShareRows = verdict.Rows(verdict.Shares(p.Cluster))
 	}
-	basis, err := f.Digest(held[0])
+	chosen, err := p.choose(ctx, voters, next)
 	if err != nil {
 		return err
-	} else if err := firstError(f.tell(ctx, hosts[:1], next, basis)); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	} else if err := p.announce(ctx, hosts, held, chosen); err != nil || chosen == next {
+		return err
 	}
-	return f.adopt(next.Roster())
+	return fmt.Errorf("%w: %w", ErrUnconfirmed, deploy.ErrOvertaken)
+}
+
+// ofActiveMachines gives those of some hosts whose machines have nodes.
+func (f *Folder) ofActiveMachines(hosts []int) []int {
+	return slices.DeleteFunc(slices.Clone(hosts), func(h int) bool { return len(f.NodesOf(f.Hosts[h].Machine)) == 0 })
+}
+
+// areMost reports whether some hosts speak for most of the machines that have nodes.
+func (f *Folder) areMost(hosts []int) bool {
+	return 2*len(f.machinesOf(f.ofActiveMachines(hosts))) > len(f.machinesOf(f.ofActiveMachines(f.HostIDs())))
+}
+
+// choose gives the cluster that most machines have accepted. That is next, unless they may have accepted another change that the folder lacks.
+func (p *proposer) choose(ctx context.Context, voters []int, next *deploy.Cluster) (*deploy.Cluster, error) {
+	ballot := deploy.Ballot{Number: max(p.highest+1, time.Now().UnixMicro()), Basis: p.Roster()} // the clock only saves a round
+	last, err := p.poll(ctx, voters, ballot)
+	if err != nil {
+		return nil, err
+	}
+	chosen := next
+	if r := last.Proposal; r != nil && (r.Revision > p.Revision || len(r.Hosts) > len(p.Hosts)) {
+		if chosen, err = p.Including(*r); err != nil {
+			return nil, err
+		}
+	} else {
+		p.own = next
+	}
+	ballot.Proposal = new(chosen.Roster())
+	_, err = p.poll(ctx, voters, ballot)
+	return chosen, err
+}
+
+// poll requires that most machines grant a ballot, and gives that vote of theirs which has the latest proposal.
+func (p *proposer) poll(ctx context.Context, voters []int, ballot deploy.Ballot) (last deploy.Vote, _ error) {
+	votes := make([]deploy.Vote, len(p.Hosts))
+	failed := admin.Each(voters, func(host int) (err error) {
+		if votes[host], err = p.admin.Vote(ctx, host, ballot); err == nil && !votes[host].IsGranted {
+			return deploy.ErrOvertaken
+		}
+		return err
+	})
+	reason := firstError(failed)
+	for _, host := range voters {
+		p.highest = max(p.highest, votes[host].Promised)
+		if isRivalry(failed[host]) {
+			reason = failed[host]
+		} else if failed[host] == nil && votes[host].Accepted > last.Accepted {
+			last = votes[host]
+		}
+	}
+	if !p.areMost(slices.DeleteFunc(slices.Clone(voters), func(h int) bool { return failed[h] != nil })) {
+		return last, fmt.Errorf("%w: %w", ErrUnconfirmed, reason)
+	}
+	return last, nil
+}
+
+// announce gives a chosen cluster to the first of some hosts that answers, and then to the folder. held has their rosters.
+func (p *proposer) announce(ctx context.Context, hosts []int, held []deploy.Roster, chosen *deploy.Cluster) (err error) {
+	for i, host := range hosts {
+		theirs, noTheirs := p.Digest(held[i])
+		ours, noOurs := p.Digest(p.Roster())
+		if err := errors.Join(noTheirs, noOurs); err != nil {
+			return err
+		}
+		if err = firstError(p.tell(ctx, []int{host}, chosen, theirs, ours)); err == nil {
+			return p.adopt(chosen.Roster())
+		} else if isRivalry(err) {
+			break
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 }
 
 func (f *Folder) adopt(r deploy.Roster) error {
@@ -68,38 +159,55 @@ func (f *Folder) adopt(r deploy.Roster) error {
 // spread gives all hosts the folder's roster. One that does not answer gets it from its supervisor.
 func (f *Folder) spread(ctx context.Context) { f.tell(ctx, f.HostIDs(), f.Cluster) }
 
-// mostAsked is how many machines FollowMoves asks.
-const mostAsked = 5
+// mostAsked is how many machines FollowMoves asks at a time.
+const mostAsked = 16
 
-// FollowMoves takes the joins and moves that the folder has missed, if any of a few hosts knows of them.
+// FollowMoves takes the joins and moves that the folder has missed. It waits until most machines with nodes have
+// nothing later, or all have had their time. A command that needs a majority must still require one.
 func (f *Folder) FollowMoves(ctx context.Context) error {
-	if f.Local() {
-		return nil
+	for !f.Local() {
+		later := f.findLaterMoves(ctx)
+		if later == nil {
+			break
+		} else if err := f.adopt(*later); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (f *Folder) findLaterMoves(ctx context.Context) (later *deploy.Roster) {
 	hosts := f.OnePerMachine(f.HostIDs())
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout)
 	defer cancel()
-	var later atomic.Pointer[deploy.Roster]
-	var answers atomic.Int32
+	var mu sync.Mutex
+	var heard []int
 	admin.EachLimited(mostAsked, hosts, func(host int) error {
 		held, err := f.admin.Exchange(ctx, host, deploy.Roster{ID: f.ID, Hosts: f.Hosts})
-		if err == nil && f.LacksMovesOf(held) {
-			later.Store(&held)
-			cancel()
-		} else if err == nil && answers.Add(1) == 2 {
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		// Tries of a machine that was cut off may have given it a higher revision, and yet earlier moves.
+		if _, refusal := f.With(held); refusal == nil && f.LacksMovesOf(held) {
+			later = &held
+		}
+		if heard = append(heard, host); later != nil || f.areMost(heard) {
 			cancel()
 		}
-		return err
-	})
-	if later.Load() == nil {
 		return nil
-	}
-	return f.adopt(*later.Load())
+	})
+	return later
 }
 
 // requireMobile refuses a cluster in which no machine can join and no node move, and otherwise says what its design allows.
 func (f *Folder) requireMobile(ctx context.Context) (admin.Mobility, error) {
+	return f.askMobility(ctx, admin.AnyMove)
+}
+
+func (f *Folder) askMobility(ctx context.Context, scope admin.Scope) (admin.Mobility, error) {
 	hosts := f.HostIDs()
 	if f.Local() {
 		return admin.Mobility{}, errors.New("this cluster is on one machine; one that \"instep plan\" makes can take others")
@@ -110,14 +218,15 @@ func (f *Folder) requireMobile(ctx context.Context) (admin.Mobility, error) {
 	}
 	var answer atomic.Pointer[admin.Mobility]
 	failed := admin.Each(hosts, func(host int) error {
-		m, err := f.admin.Mobility(ctx, host)
-		if err == nil {
+		m, err := f.admin.Mobility(ctx, host, scope)
+		if err == nil && !answer.CompareAndSwap(nil, &m) && m.IsUpgrading {
 			answer.Store(&m)
 		}
 		return err
 	})
 	for _, host := range slices.Sorted(maps.Keys(failed)) {
-		if refused, isRefusal := errors.AsType[*admin.Refusal](failed[host]); isRefusal {
+		// One that turns down a secret which others take is as good as silent.
+		if refused, isRefusal := errors.AsType[*admin.Refusal](failed[host]); isRefusal && (refused.Status != http.StatusUnauthorized || answer.Load() == nil) {
 			return admin.Mobility{}, fmt.Errorf("nothing was changed: %w", refused)
 		}
 	}

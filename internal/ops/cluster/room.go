@@ -14,7 +14,7 @@ import (
 // ownNames has patterns for all that a cluster may make, replace or delete in its folder.
 var ownNames = []string{
 	deploy.FileName, "bin", "ca.pem", "change", "chaos", "checked.json", "checked-*.json", "copies", "design",
-	"earlier", "evidence", "host-*", "incoming", "logs", "ops", "run", passFile, "verdicts",
+	"earlier", "evidence", "host-*", "incoming", "logs", "ops", "run", passFile, "verdicts", "vote.json",
 }
 
 func isOwnName(name string) bool {

@@ -56,7 +56,12 @@ func (f *Folder) ShowClients(ctx context.Context, own *deploy.Pair, name string)
 		if own == nil {
 			c.TLS.Cert = ""
 			c.TLS.Key = ""
-			return nil
+			// Machines may have got nodes while the cluster's own was not shown.
+			shown := deploy.TLS{Cert: c.TLS.Member.Cert}
+			if slices.ContainsFunc(c.Nodes, func(n deploy.Node) bool { return !shown.ShowsFor(c.AnnouncedAddr(n, 0)) }) {
+				return recertify(c)
+			}
+			return certifyGoals(c)
 		}
 		c.TLS.Cert = own.Cert
 		c.TLS.Key = own.Key

@@ -16,8 +16,10 @@ import (
 const (
 	// JoinPath takes a deploy.Knock in place of a signature, and gives a sealed Welcome.
 	JoinPath = "/v1/join"
-	// MobilityPath gives a Mobility, or the reason for which the host's machine cannot take part in moves.
+	// MobilityPath takes a Scope, and gives a Mobility, or the reason for which the host's machine cannot take part in moves.
 	MobilityPath = "/v1/mobility"
+	// VotePath takes a deploy.Ballot, and gives a deploy.Vote.
+	VotePath = "/v1/vote"
 	// ReleasePath takes an Heir, and gives a witness.
 	ReleasePath = "/v1/release"
 	// ReclaimPath has a host that is Arriving make one attempt to fetch the copy that its parent has kept.
@@ -67,17 +69,40 @@ func Knock(ctx context.Context, address string, token deploy.Token) (w Welcome, 
 type Mobility struct {
 	// Rebuilds says that a node may start on an empty disk, since it is told so.
 	Rebuilds bool `json:"rebuilds"`
+	// IsUpgrading says that an upgrade is under way on its machine.
+	IsUpgrading bool `json:"upgrading,omitempty"`
 }
 
+// Scope says what a command may do.
+type Scope bool
+
+// The scopes.
+const (
+	AnyMove  Scope = true
+	OnlyDead Scope = false // during an upgrade, it only removes dead machines
+)
+
+// ErrUpgrading is why a host refuses AnyMove during an upgrade.
+var ErrUpgrading = errors.New("an upgrade is under way; first run it to its end")
+
 // Mobility asks a host whether its machine can take part in joins and moves.
-func (c *Client) Mobility(ctx context.Context, host int) (m Mobility, err error) {
+func (c *Client) Mobility(ctx context.Context, host int, scope Scope) (m Mobility, err error) {
 	ctx, cancel := withAskTimeout(ctx)
 	defer cancel()
-	err = c.call(ctx, host, MobilityPath, true, &m)
+	err = c.call(ctx, host, MobilityPath, scope, &m)
 	if refused, isRefusal := errors.AsType[*Refusal](err); isRefusal && refused.Status == http.StatusNotFound {
 		refused.Reason = `its release cannot move nodes; run "instep upgrade" first`
 	}
 	return m, err
+}
+
+// Vote gives a host's machine a ballot. One of release 0.5.0 keeps no votes, and so objects to none.
+func (c *Client) Vote(ctx context.Context, host int, b deploy.Ballot) (v deploy.Vote, err error) {
+	err = c.call(ctx, host, VotePath, b, &v)
+	if refused, isRefusal := errors.AsType[*Refusal](err); isRefusal && refused.Status == http.StatusNotFound {
+		return deploy.Vote{IsGranted: true}, nil
+	}
+	return v, err
 }
 
 // Reclaim asks for an attempt at ReclaimPath. It does not wait for that.

@@ -71,12 +71,12 @@ func (c *Cluster) describedBy(r Roster) (*Cluster, error) {
 }
 
 func (c *Cluster) sameContent(other *Cluster) bool {
-	return slices.Equal(c.Hosts, other.Hosts) && c.hasPlacementOf(other) && c.common() == other.common()
+	return slices.Equal(c.Hosts, other.Hosts) && c.HasPlacementOf(other) && c.common() == other.common()
 }
 
-// hasPlacementOf compares what joins and moves change.
-func (c *Cluster) hasPlacementOf(other *Cluster) bool {
-	return slices.EqualFunc(c.Hosts, other.Hosts, func(a, b Host) bool { return a.Stage == b.Stage }) &&
+// HasPlacementOf compares what joins and moves change.
+func (c *Cluster) HasPlacementOf(other *Cluster) bool {
+	return slices.EqualFunc(c.Hosts, other.Hosts, func(a, b Host) bool { return a.Stage == b.Stage && isSameHost(a, b) }) &&
 		slices.EqualFunc(c.Nodes, other.Nodes, func(a, b Node) bool { return a.Host == b.Host && a.Goal == b.Goal }) &&
 		slices.EqualFunc(c.ShareRows, other.ShareRows, func(a, b placement.Share) bool { return slices.Equal(a.Checkers, b.Checkers) })
 }
@@ -84,7 +84,7 @@ func (c *Cluster) hasPlacementOf(other *Cluster) bool {
 // LacksMovesOf reports whether a roster is later, and has a join or a step of a move that c has not.
 func (c *Cluster) LacksMovesOf(r Roster) bool {
 	theirs, err := c.describedBy(r)
-	return err == nil && r.Revision > c.Revision && !c.hasPlacementOf(theirs)
+	return err == nil && r.Revision > c.Revision && !c.HasPlacementOf(theirs)
 }
 
 // Reconcile makes c a cluster that builds on the rosters that some hosts hold, and that each of those will take.
@@ -109,6 +109,20 @@ func (c *Cluster) Reconcile(held []Roster, moving []string) error {
 	}
 	c.startFrom(versions)
 	return c.merge(versions, moving)
+}
+
+// Including is the cluster that builds on both c and a roster, whichever has the higher revision.
+// Credentials that are sealed with an ended secret are left out.
+func (c *Cluster) Including(r Roster) (*Cluster, error) {
+	if _, err := c.unseal(r.Credentials); err != nil {
+		r.Credentials = nil
+	}
+	theirs, err := c.describedBy(r)
+	if err != nil {
+		return nil, err
+	}
+	both := *c
+	return &both, both.merge([]*Cluster{theirs}, nil)
 }
 
 // startFrom makes c's credentials a mere cache of the hosts'. What no host has was abandoned, and its numbers count for nothing.

@@ -290,12 +290,23 @@ func (z *resizer) joinCells(empty []int) {
 	}
 }
 
-// empty finds a place for each node of the leaving machines.
+// empty finds a place for each node of the leaving machines. A group whose goals leave none is planned afresh.
 func (z *resizer) empty() error {
+	leaving := func(g int) []Node {
+		return slices.DeleteFunc(slices.Clone(z.Group(g)), func(n Node) bool { return !z.isLeaving[z.goal[n.ID]] })
+	}
 	for g := range z.Groups {
-		leaving := slices.DeleteFunc(slices.Clone(z.Group(g)), func(n Node) bool { return !z.isLeaving[z.goal[n.ID]] })
-		if !z.sendGroup(leaving, z.usable) {
-			return fmt.Errorf("the machines that would be left have no room for group %d; if another resize is unfinished, first run that again", g)
+		if z.sendGroup(leaving(g), z.usable) {
+			continue
+		}
+		for _, n := range z.Group(g) {
+			z.send(n.ID, z.now[n.ID])
+		}
+		for _, n := range leaving(g) { // one that stays in its zone takes up no room in another
+			z.sendGroup([]Node{n}, z.machinesWhere(func(m int) bool { return z.isUsable[m] && z.zoneOf(m) == z.zoneOf(z.now[n.ID]) }))
+		}
+		if !z.sendGroup(leaving(g), z.usable) {
+			return fmt.Errorf("the machines that would be left have no room for group %d", g)
 		}
 	}
 	return nil

@@ -160,6 +160,19 @@ func TestResizesKeepTheRuleForZonesAtEveryStep(t *testing.T) {
 	}
 }
 
+func TestAResizeTakesBackGoalsThatLeaveNoRoom(t *testing.T) {
+	g := grow(t, 2, 7, 1, 3)
+	if g.resize([]string{"m7"}, []string{"m0", "m2"}); len(g.NodesOf("m0"))+len(g.NodesOf("m2")) > 0 {
+		t.Error("a removed machine still has nodes")
+	}
+	g = grow(t, 6, 5, 1, 0)
+	g.become(g.Resize([]string{"m5"}, nil))
+	g.become(g.Resize(nil, []string{"m0"}))
+	if i := slices.IndexFunc(g.NodesOf("m0"), func(n Node) bool { return n.Goal == "" }); i >= 0 {
+		t.Errorf("%+v is to stay", g.NodesOf("m0")[i])
+	}
+}
+
 func TestNoRosterUndoesAMove(t *testing.T) {
 	g := grow(t, 2, 5, 2, 0)
 	before := g.Cluster

@@ -36,7 +36,7 @@ func (c *Cluster) With(r Roster) (*Cluster, error) {
 	case r.Revision <= c.Revision:
 		return c, nil
 	case len(r.Basis) > 0 && !slices.ContainsFunc(r.Basis, c.hasDigest):
-		return nil, errors.New("another change of the cluster file has come between")
+		return nil, ErrOvertaken
 	}
 	if err := c.requireProgress(r); err != nil {
 		return nil, err

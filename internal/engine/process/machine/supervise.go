@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/handover"
 	"instep/internal/engine/process/placement"
 )
@@ -198,6 +199,13 @@ func (m Machine) followRoster(ctx context.Context, own int, behind chan<- struct
 				"confirmed it, so this machine has probably been replaced, and should be stopped", "host", other, "reason", err)
 		} else if err == nil && (report.Revision != m.Revision || report.Rotation > m.Current().Rotation) {
 			theirs, err := client.Exchange(ctx, other, m.Roster())
+			if err == nil && theirs.Revision > m.Revision && len(theirs.Hosts) < len(m.Hosts) {
+				// Its tries while it was cut off have raised its revision, so it would never take the hosts that it lacks.
+				var both *deploy.Cluster
+				if both, err = m.Including(theirs); err == nil {
+					theirs = both.Roster()
+				}
+			}
 			if err == nil {
 				m, err = m.Adopt(theirs)
 				err = errors.Join(err, m.AdoptCredentials(theirs))

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ func (m Machine) catchUpWhenBehind(ctx context.Context, machine string, behind <
 	}
 }
 
-// repairWhenSilent asks for the repair of the machines to which this one's hosts have had no link for repair_after.
+// repairWhenSilent asks for the repair of the machines to which this one's hosts have had no working link for repair_after.
 func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog.Logger) {
 	since := map[string]time.Time{}
 	for Sleep(ctx, rosterEvery) == nil {
@@ -51,7 +52,7 @@ func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog
 		for name := range unlinked {
 			if since[name].IsZero() {
 				since[name] = time.Now()
-			} else if after := now.RepairDelay(); after > 0 && time.Since(since[name]) >= after {
+			} else if after := m.Current().RepairDelay(); after > 0 && time.Since(since[name]) >= after {
 				args = append(args, "--silent="+name)
 			}
 		}
@@ -62,6 +63,7 @@ func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog
 }
 
 // unlinkedFrom gives the other machines to which a running host of one should have a link, and none has.
+// A link to a host that hangs does not count, as that host does not for a tool.
 func (m Machine) unlinkedFrom(ctx context.Context, machine string) map[string]bool {
 	client, err := admin.NewClient(m.Cluster)
 	if err != nil {
@@ -73,10 +75,15 @@ func (m Machine) unlinkedFrom(ctx context.Context, machine string) map[string]bo
 			for _, peer := range m.Peers(host) {
 				name := m.Hosts[peer].Machine
 				unlinked[name] = true
-				linked[name] = linked[name] || slices.Contains(report.Connected, peer)
+				linked[name] = linked[name] || slices.Contains(report.Connected, peer) && !hangs(ctx, client, peer)
 			}
 		}
 	}
 	maps.DeleteFunc(unlinked, func(name string, _ bool) bool { return linked[name] })
 	return unlinked
+}
+
+func hangs(ctx context.Context, client *admin.Client, host int) bool {
+	report, err := client.Status(ctx, host)
+	return errors.Is(err, admin.ErrHung) || err == nil && report.State == admin.Hung
 }
