@@ -140,3 +140,15 @@ func TestTheFourthReleaseMayMissTheRowThatTrustMakes(t *testing.T) {
 		t.Errorf("the check gives %s", report.Result)
 	}
 }
+
+// The first has ops that the last release's sample lacks, and the second shows a bug of that release.
+func TestTheLastReleaseIsHeldOnlyToWhatItPromised(t *testing.T) {
+	old, next := released(t, last), store(t, today)
+	next.Project.Checks = slices.DeleteFunc(next.Project.Checks, func(c project.Check) bool {
+		return !slices.Contains([]string{"deadline-tours.cfg", "lock-snapshot.cfg"}, filepath.Base(c.Config))
+	})
+	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01})
+	if must(t, err); report.Verdict != explore.OK {
+		t.Errorf("the check gives %s", report.Result)
+	}
+}
