@@ -54,10 +54,12 @@ func TestACallWhoseKeysMayHaveMissedAPrefixIsRefused(t *testing.T) {
 			t.Errorf("%s gave %q", line, got)
 		}
 	}
-	r := newRig("") // this library has no prefixes, and cannot count keys of two slots
-	r.send("client setinfo lib-name rueidis\n")
-	if got := r.gives("fcall transfer 1 user:{b} id 60 {a} 5"); !strings.HasPrefix(got, "transfer") {
-		t.Errorf("rueidis got %q", got)
+	for greeting, isTaken := range map[string]bool{"setinfo lib-name rueidis": true, "no-prefix on": true, "no-prefix on\nclient no-prefix off": false} {
+		r := newRig("")
+		r.send("client " + greeting + "\n")
+		if got := r.gives("fcall transfer 1 user:{b} id 60 {a} 5"); strings.HasPrefix(got, "transfer") != isTaken {
+			t.Errorf("after %q, the call gave %q", greeting, got)
+		}
 	}
 }
 

@@ -106,6 +106,11 @@ func (c *conn) client(e *respio.Encoder, args [][]byte) {
 		c.promise(e, args[2])
 		return
 	}
+	if respio.Is(args[1], "no-prefix") && len(args) == 3 && (respio.Is(args[2], "on") || respio.Is(args[2], "off")) {
+		c.hasNoPrefix = respio.Is(args[2], "on")
+		e.OK()
+		return
+	}
 	if respio.Is(args[1], "setinfo") && len(args) == 4 {
 		c.setInfo(args[2], string(args[3][:min(len(args[3]), respio.MaxName)]))
 	}

@@ -7,7 +7,7 @@ import "instep/gateway/respio"
 // With strict_writes=libraries, that holds only for the clients that name a library.
 
 const errResends = "ERR this client's library may resend a write in a failover, and so apply it twice: " +
-	"connect through instep proxy, give the write an id with FCALL once, or accept that with instep set strict_writes=false"
+	"connect through instep proxy, give the write an id if the design has them, or accept that with instep set strict_writes=false"
 
 const errStrict = "ERR this cluster has strict_writes: give the write an id, send it through instep proxy, " +
 	"or say CLIENT NO-RESEND ON if this client never resends a write"

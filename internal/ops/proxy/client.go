@@ -56,6 +56,7 @@ type client struct {
 
 	login        *login // that its next command waits for
 	isKnown      bool
+	hasNoPrefix  bool             // it has named one that adds none to keys
 	raisesErrors bool             // it has named a library that takes no error for a result
 	weight       weight           // of the lanes that it uses
 	own          map[*group]*lane // those lanes, if they are apart

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep/gateway/redis"
 	"instep/gateway/respio"
 )
 
@@ -26,6 +27,7 @@ func (c *client) recode(effect effect, text string) string {
 func (c *client) client(e *respio.Encoder, args [][]byte) {
 	if len(args) == 4 && respio.Is(args[1], "setinfo") && respio.Is(args[2], "lib-name") {
 		c.raisesErrors = !strings.HasPrefix(strings.ToLower(string(args[3])), "phpredis")
+		c.hasNoPrefix = redis.HasNoPrefix(string(args[3]))
 	}
 	c.Client(e, args)
 }

@@ -173,7 +173,8 @@ func (c *client) route(cmd command, args [][]byte) {
 	groups := c.proxy.groups
 	switch {
 	case cmd.key > 0 && cmd.key < len(args):
-		if q := c.enqueue(args, redis.Slot(args[cmd.key]), cmd); cmd.waits {
+		q := c.enqueue(args, redis.Slot(args[cmd.key]), cmd)
+		if q.isCall = respio.Is(args[0], redis.Call); cmd.waits {
 			q.weight = apart
 		}
 	case cmd.groups == declare.Sum:

@@ -29,9 +29,10 @@ type link struct {
 	hog      *client       // see noteSize
 	heard    time.Duration // when it last answered, or began to be owed an answer
 
-	opening    string        // the name in a SESSION.OPEN that has no reply
-	isSettling bool          // a SESSION.SETTLE has none
-	plainUntil time.Duration // until then, the node is taken to number no writes
+	opening     string        // the name in a SESSION.OPEN that has no reply
+	hasNoPrefix bool          // as the node was last told
+	isSettling  bool          // a SESSION.SETTLE has none
+	plainUntil  time.Duration // until then, the node is taken to number no writes
 }
 
 func (l *lane) dial() {
@@ -56,6 +57,9 @@ func (k *link) isDead() bool {
 
 func (k *link) send(q *request) {
 	l := k.lane
+	if q.client != nil && q.isCall && q.client.hasNoPrefix != k.hasNoPrefix {
+		k.togglePrefix()
+	}
 	e := l.proxy.encoder(false)
 	if q.client != nil && q.number != 0 {
 		l.wrap(e, q)
@@ -70,6 +74,17 @@ func (k *link) send(q *request) {
 	q.inFlight = true
 	k.flight = append(k.flight, q)
 	k.bytes += int(q.size)
+}
+
+// togglePrefix tells the node of the next call's client. A node that does not know the command checks no prefixes.
+func (k *link) togglePrefix() {
+	word := "OFF"
+	if k.hasNoPrefix = !k.hasNoPrefix; k.hasNoPrefix {
+		word = "ON"
+	}
+	var e respio.Encoder
+	e.Bulks("CLIENT", "NO-PREFIX", word)
+	k.send(&request{text: e.Buf, words: 3, isAside: true})
 }
 
 // Received implements netio.Handler.
@@ -155,6 +170,9 @@ func (k *link) take(reply []byte) {
 	q := k.flight.pop()
 	k.bytes -= int(q.size)
 	q.inFlight = false
+	if q.isAside {
+		return
+	}
 	k.noteSize(q, len(reply))
 	l.progress()
 	if q.client == nil {

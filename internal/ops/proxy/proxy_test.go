@@ -491,3 +491,12 @@ func TestATransferThatWaitsHoldsUpNoOtherClient(t *testing.T) {
 		w.expect(c, "+OK", "+OK")
 	}
 }
+
+func TestANodeChecksPrefixesByTheLibraryOfEachClient(t *testing.T) {
+	const call = "fcall once 1 app:{b} id 60 add {b} 1\n"
+	w := newWorld(t, "")
+	named, other := w.connect("client setinfo lib-name redis-py\n"+call), w.connect(call)
+	named.send(call)
+	w.expect(named, "+OK", "+OK", "+OK")
+	w.expect(other, "-ERR prefix")
+}

@@ -52,6 +52,8 @@ type request struct {
 	inDoubt  bool // it is a write, and an attempt on an earlier link may run
 	isDone   bool // it has its reply, and is never sent again
 
+	isCall     bool     // it is an FCALL, whose keys a node checks for a prefix
+	isAside    bool     // it is the proxy's own, and its reply does not matter
 	isKeyless  bool     // it is about its whole group
 	otherSlots []uint16 // of the keys that it touches in any group, such as a transfer's payee
 }

@@ -55,6 +55,7 @@ type wire struct {
 	in, out        []byte // for the proxy, and from it
 	paused, closed bool
 	known, barred  bool
+	hasNoPrefix    bool
 	isSlow         bool // its client has not read what is in out
 }
 
@@ -221,6 +222,11 @@ func (w *world) serve(to *wire, words []string) (reply string) {
 		return "-" + respio.ErrWrongPass + "\r\n"
 	case !to.known:
 		return "-" + respio.ErrNoAuth + "\r\n"
+	case name == "client" && words[1] == "NO-PREFIX":
+		to.hasNoPrefix = words[2] == "ON"
+		return "+OK\r\n"
+	case slices.Contains(words, "app:{b}") && !to.hasNoPrefix:
+		return "-ERR prefix\r\n"
 	case name == "hello" && len(words) > 1:
 		return "%0\r\n"
 	case name == "hello" && (w.stores[to.node/3].leader == to.node || isOutcast):
