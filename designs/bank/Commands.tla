@@ -6,7 +6,8 @@ EXTENDS StateMachine
 Accounts == INSTANCE Table WITH Name <- "a", Key <- STRING, Row <- [balance: Int, held: Int, credit: Int]
 Holds    == INSTANCE Table WITH Name <- "h", Key <- STRING \X STRING, Row <- [to: STRING, amount: Int]
 
-Covers(account, amount) == account.balance - account.held >= amount - account.credit
+Free(account) == LET own == account.balance - account.held
+                 IN IF AddFits(own, account.credit) THEN own + account.credit ELSE ToInt("9223372036854775807")
 Add(s, k, balance, held) == Accounts!Put(k, [Accounts!Get(s, k) EXCEPT !.balance = @ + balance, !.held = @ + held])
 
 Open(s, k, credit) ==
@@ -16,7 +17,7 @@ Open(s, k, credit) ==
 Spend(s, op, from, to, amount, hold, seconds) ==
     CASE ~Accounts!Has(s, from) \/ ~Accounts!Has(s, to) -> Fails("ERR no such account")
       [] from = to                             -> Fails("ERR the two accounts are the same")
-      [] ~Covers(Accounts!Get(s, from), amount) -> Fails("NOFUNDS the account has less than that")
+      [] Free(Accounts!Get(s, from)) < amount  -> Fails("NOFUNDS the account has less than that")
       [] op = "transfer"                       -> Does(Ok, <<Add(s, from, -amount, 0), Add(s, to, amount, 0)>>)
       [] Holds!Has(s, hold)                    -> Fails("ERR the hold exists")
       [] OTHER -> Does(Ok, <<Add(s, from, 0, amount), Holds!Put(hold, [to |-> to, amount |-> amount]),
@@ -25,7 +26,7 @@ Spend(s, op, from, to, amount, hold, seconds) ==
 (* Money for another slot leaves at once and arrives later. It comes back if the payee cannot take it. *)
 Wire(s, from, to, amount) ==
     CASE ~Accounts!Has(s, from)               -> Fails("ERR no such account")
-      [] ~Covers(Accounts!Get(s, from), amount) -> Fails("NOFUNDS the account has less than that")
+      [] Free(Accounts!Get(s, from)) < amount -> Fails("NOFUNDS the account has less than that")
       [] OTHER -> Does(Ok, <<Add(s, from, -amount, 0), Send(Cmd("credit", <<to, from, FromInt(amount)>>))>>)
 
 Credit(s, to, from, amount) ==

@@ -106,6 +106,7 @@ MailTours == {Tour(stops, <<>>) : stops \in {
     <<Asking(<<"offer">>)>> \o At(3, <<Asking(<<"offer">>)>>),
     <<Asking(<<"tell">>), Limiting(3), Limiting(0)>>, <<Pressed(Asking(<<"tell">>))>>,
     <<Limiting(3), Asking(<<"claim", "timed mail load", "finish", "once", "once">>), Limiting(4)>>,
+    <<Limiting(3), Asking(<<"once", "once">>), Limiting(4)>>,
     <<Asking(<<"claim", "mail load", "mail load", "finish">>)>>}}
     \cup {Tour(<<>>, <<Reminding(3, Asking(<<"tell">>))>>)}
 

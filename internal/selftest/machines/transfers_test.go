@@ -44,11 +44,11 @@ func TestAMistakeInATransferFailsACheck(t *testing.T) {
 		"a settle takes nothing off":     {file, "Does(Ok, Append(retries, Withdraw(s, from, slip)))", "Does(Ok, retries)", "UnlockedKeysAreTrue"},
 		"a queued debit is forgotten":    {file, `[i \in 1..hold.queued |-> Send(`, `[i \in 1..0 |-> Send(`, "TransfersEnd"},
 		"a repeat under way runs again":  {file, `IsPending(did.reply) /\ Lasts(c) ->`, "FALSE ->", "RepliesAreTrue"},
-		"TRYAGAIN is remembered":         {file, `did.reply.text = InDoubt /\ Lasts(c)`, "FALSE", "RepliesAreTrue"},
+		"TRYAGAIN is remembered":         {file, `IsPassing(s, did.reply) /\ Lasts(c)`, "FALSE", "RepliesAreTrue"},
 		"two transfers share a token":    {file, "!.serial = @ + 1", "!.serial = @", "RepliesAreTrue"},
 		"a locked payer expires":         {file, "<<Lock(key, Encode(hold, HoldShape)), Persist(key)>>", "<<Lock(key, Encode(hold, HoldShape))>>", "TheSameKeysExist"},
 		"the payer loses its expiry":     {file, "<<Unlock(key), Expire(key, hold.expiry)>>", "<<Unlock(key)>>", "UnlockedKeysAreTrue"},
-		"a credit joins an expired key":  {file, "hold.expiry < Begun(slip)", "FALSE", "UnlockedKeysAreTrue"},
+		"a credit joins an expired key":  {file, "hold.expiry < time", "FALSE", "UnlockedKeysAreTrue"},
 		"any voucher will do":            {file, `/\ Vouchers!Get(s, key) = Fingerprint(Pack(sent))`, "", "RepliesAreTrue"},
 		"incarnations share vouchers":    {file, "Mail!Office(s.rows).incarnation", `""`, "RepliesAreTrue"},
 		"a settle needs no voucher":      {file, "CASE ~IsVouched(sent) -> settled", "CASE ~Vouchers!Has(s, key) -> settled", "RepliesAreTrue"},
@@ -68,7 +68,7 @@ func TestAMistakeInTheLocksFailsACheck(t *testing.T) {
 		"a lock is passed":             {file, `key \in locked \/ key \in DOMAIN claims`, `key \in DOMAIN claims`, "LocksHide"},
 		"a lock in the log is passed":  {file, `key \in locked \/ key \in DOMAIN claims`, `key \in locked`, "LocksHide"},
 		"an overdue request is run":    {"Intake.tla", "(overdue # {} /\\", "(FALSE /\\", "LocksHide"},
-		"a pending reply is sent":      {"Applying.tla", "Promise(did.reply.items[1][1]);", "Finish(did.reply);", "LocksHide"},
+		"a pending reply is sent":      {"Applying.tla", "Promise(c, did);", "Finish(did.reply);", "LocksHide"},
 		"a request that waits is lost": {file, "deferred := Append(deferred, r);", "", "NobodyWaitsInVain"},
 	})
 }
