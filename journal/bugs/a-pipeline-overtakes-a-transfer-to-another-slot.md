@@ -1,0 +1,8 @@
+# A pipeline overtakes a transfer to another slot
+
+- **Found by** an independent tester (a model).
+- **Symptom.** A transfer got `NOFUNDS` just behind the one that funded it.
+- **Cause.** Only the payer was claimed, and the credit runs in a later entry.
+- **Fix.** A locking command leaves marks on its keys, which its connection's later requests wait for. Such a wait halts the connection, so pipelines on hot accounts are slower.
+- **Test.** `TestAMistakeWhereTwoFeaturesMeetFailsACheck` plants it, and `NobodyOvertakes` fails.
+- **What is left.** Another client can see two credits to one payee in the other order, if the first was queued.
