@@ -113,3 +113,18 @@ func TestTrustListsTheMessagesThatItLeavesInDoubt(t *testing.T) {
 	pays(far, near, "1", ":3")
 	pays(near, far, "3", ":2")
 }
+
+func TestTrustOfSealedHostsListsItsDoubts(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "5", "--groups", "2", "--layout", "node")
+	instep(t, 0, "down", "--dir", c.Dir)
+	must(t, os.RemoveAll(c.WitnessDir()))
+	for _, n := range c.Group(0)[:3] {
+		_, err := machine.Machine{Cluster: c.Cluster}.Start(n.Host)
+		must(t, err)
+		eventually(t, "the node was sealed", func() bool { return c.status()[n.ID].Role == "sealed" })
+	}
+	if out, _ := instep(t, 3, "trust", "0", "1", "2", "--dir", c.Dir, "--accept-loss"); !strings.Contains(string(out), "could not be compared") {
+		t.Errorf("trust says %s", out)
+	}
+}

@@ -185,6 +185,7 @@ An entry is as of the time when it was written. [The manual](../docs/README.md) 
 - [A lost disk under a design that cannot tell](lost-disks.md)
 - [Whether a disk is new, current and the only one](freshness.md)
 - [A clean stop that survives a reboot](seals.md)
+- [One function weighs what referees say](weighing-referees.md)
 - [Failing over in milliseconds](failover.md)
 - [Overload, and snapshots under load](overload.md)
 - [Sessions: numbered writes for the proxy](sessions.md)

@@ -51,14 +51,41 @@ const routesTimeout = 5 * time.Second
 
 // watchMail notes what the other groups know of their messages. Once the nodes have been trusted, its result lists the doubts.
 func (c *trustCmd) watchMail(ctx context.Context, f *cluster.Folder, out *Output) (func() []backup.Doubt, error) {
-	if f.Groups == 1 || !f.SendsMessages(ctx) {
+	if f.Groups == 1 {
 		return func() []backup.Doubt { return nil }, nil
+	} else if !f.SendsMessages(ctx) {
+		return func() []backup.Doubt { return c.lateDoubts(ctx, f, out) }, nil
 	}
 	options, _, err := (&transferFlags{c.folderFlag, routesTimeout}).options(ctx, out)
 	if err != nil {
 		return nil, err
 	}
-	var trusted, others []int
+	trusted, others := c.groups(f)
+	routes := backup.ReadRoutes(ctx, options, others, false)
+	return func() []backup.Doubt {
+		maps.Copy(routes, backup.ReadRoutes(ctx, options, trusted, true))
+		return routes.Doubts(f.Groups, trusted)
+	}, nil
+}
+
+// lateDoubts is for a cluster in which no node may have run before the order, as when all hosts are sealed.
+// No other group could then be asked in time, so those are in doubt.
+func (c *trustCmd) lateDoubts(ctx context.Context, f *cluster.Folder, out *Output) []backup.Doubt {
+	if !f.SendsMessages(ctx) {
+		return nil
+	}
+	trusted, _ := c.groups(f)
+	var routes backup.Routes
+	if options, _, err := (&transferFlags{c.folderFlag, routesTimeout}).options(ctx, out); err != nil {
+		out.Progress("The groups cannot be asked what they have sent and run: %v", err)
+	} else {
+		routes = backup.ReadRoutes(ctx, options, trusted, true)
+	}
+	return routes.Doubts(f.Groups, trusted)
+}
+
+// groups gives those with a named node, and the rest.
+func (c *trustCmd) groups(f *cluster.Folder) (trusted, others []int) {
 	for g := range f.Groups {
 		if slices.ContainsFunc(f.Group(g), func(n deploy.Node) bool { return slices.Contains(c.Nodes, n.ID) }) {
 			trusted = append(trusted, g)
@@ -66,11 +93,7 @@ func (c *trustCmd) watchMail(ctx context.Context, f *cluster.Folder, out *Output
 			others = append(others, g)
 		}
 	}
-	routes := backup.ReadRoutes(ctx, options, others, false)
-	return func() []backup.Doubt {
-		maps.Copy(routes, backup.ReadRoutes(ctx, options, trusted, true))
-		return routes.Doubts(f.Groups, trusted)
-	}, nil
+	return trusted, others
 }
 
 // reportTrust gives exit code 3 if anything is in doubt.

@@ -220,6 +220,32 @@ func TestAnotherDesignMovesAndItsOldDiskDoesNotServe(t *testing.T) {
 	}
 }
 
+func TestAJoinLetsNoOldDiskCount(t *testing.T) {
+	t.Parallel()
+	f := found(t, "tickets", 3, "groups = 3")
+	data, old := f.open("m1").DataDir(0), filepath.Join(t.TempDir(), "old")
+	f.cutPower("m1")
+	f.spawn("cp", "-a", data, old).ends(0)
+	f.start("m1")
+	f.awaitWhole()
+	f.take()
+	f.cutPower("m1")
+	f.join("m4")
+
+	// Only m3, which is no neighbour of m1 any more, still knows of that ticket.
+	heard, err := filepath.Glob(filepath.Join(f.dir("m2"), "run", "*.heard-0.*"))
+	f.must(err, os.Remove(heard[0]), os.RemoveAll(data), os.Rename(old, data), os.Remove(f.open("m1").Receipt(0)))
+	f.spawn("cp", filepath.Join(f.dir("m2"), "cluster.toml"), f.dir("m1")).ends(0)
+	f.start("m1")
+	f.eventually("the old disk is refused", func() bool {
+		n := f.status().Nodes[0]
+		if n.Role == "running" {
+			t.Fatal("it runs")
+		}
+		return strings.Contains(n.Problem, "machine m3 knows")
+	})
+}
+
 // Lone nodes' hosts are each other's referees. Two of them must answer while they wait to pack, and so must their heirs.
 func TestMovesOutlastAPowerCutOfAllMachines(t *testing.T) {
 	t.Parallel()

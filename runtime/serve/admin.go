@@ -156,6 +156,7 @@ func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin
 	report.Checked = wal.Checked(s.config.Disk)
 	_ = s.do(ctx, func() { // the caller sees that nothing comes
 		report.Revision = s.config.Cluster.Revision
+		report.Unlinked = cmp.Or(report.Unlinked, s.whyUntrusted())
 		report.Met = s.host.Met()
 		report.Connected = s.host.Connected()
 		report.Outlived = s.host.Outlived()

@@ -80,12 +80,19 @@ func (c *caller) queue(k *call, body string) error {
 
 // call gives a request from any goroutine, and waits for the reply.
 func (s *server) call(ctx context.Context, c *caller, body string) (string, error) {
+	return s.callThen(ctx, c, body, func() {})
+}
+
+// callThen is call with a function that runs once the request is queued, and before any further step.
+func (s *server) callThen(ctx context.Context, c *caller, body string, queued func()) (string, error) {
 	k := newCall()
 	refusal := make(chan error, 1)
 	_ = s.do(ctx, func() { // its errors are those of wait
 		if err := c.queue(k, body); err != nil {
 			refusal <- err
+			return
 		}
+		queued()
 		s.config.Net.Wake()
 	})
 	select {

@@ -49,8 +49,9 @@ func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
 	}
 	host := m.Nodes[id].Host
 	if err := m.RequireForgotten(context.Background(), host); err != nil && !m.Running(host) {
+		file, _ := m.ConsentToRevival(host)
 		return nil, fmt.Errorf("node %d keeps nothing on disk, so it would come back in its initial state, but %w; "+
-			"stop all nodes first or, if the design allows that, run \"instep up --revive\" or create the file %s", id, err, m.Consent(host))
+			"stop all nodes first or, if the design allows that, run \"instep up --revive\" or create the file %s", id, err, file)
 	}
 	s, err := newServer(d, m, options{id: host}, p.Log)
 	if err != nil {
@@ -61,7 +62,7 @@ func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
 	s.callers = map[string]*caller{}
 	if err := s.open(context.Background(), nil); err != nil {
 		s.close()
-		return nil, s.explainLoss(err)
+		return nil, err
 	}
 	e := &Embedded{server: s, node: id}
 	go func() {

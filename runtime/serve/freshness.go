@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/host"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/freshness"
@@ -87,11 +88,16 @@ func (s *server) untilClosed(job func(context.Context)) (stop func()) {
 
 // requireHome comes before any boot. It refuses a folder that is not the host's home, unless the loss is accepted.
 func (s *server) requireHome() error {
-	mayBeCopy := s.config.Needs.Waived || !s.reliesOnDisk()
 	err := s.self().RequireHome()
-	if errors.Is(err, freshness.ErrCopy) && mayBeCopy || errors.Is(err, freshness.ErrRetired) && s.config.Needs.Waived {
+	if isCopy := errors.Is(err, freshness.ErrCopy); isCopy || errors.Is(err, freshness.ErrRetired) {
 		s.config.Receipt.Disown(nil)
-	} else if err != nil {
+		if isCopy && !s.reliesOnDisk() {
+			err = nil
+		} else {
+			err = s.acceptLoss(err)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return s.reviewWitness()
@@ -125,24 +131,49 @@ func (s *server) awaitReferees(ctx context.Context, ticket string) error {
 	if ticket != "" && s.keepsAnything(s.config.Cluster.Group(0)) {
 		return s.awaitAnswer(ctx, founding, func() error { return s.self().MayFound(ctx, ticket) })
 	}
-	if isDoubted, err := s.self().IsDoubted(); err != nil || !isDoubted || !s.reliesOnDisk() {
+	return s.compareLog(ctx, false)
+}
+
+// compareLog returns once other hosts vouch for the log, or the operator does. Where a group has several nodes, a witness
+// is enough, since its peers refuse the links of a computer that the host has left.
+func (s *server) compareLog(ctx context.Context, packs bool) error {
+	isDoubted, err := s.self().IsDoubted()
+	if err != nil || !s.reliesOnDisk() || !isDoubted && s.config.Cluster.Replicas > 1 {
 		return err
 	}
-	comparison := s.self().Compare()
-	consent := s.machine.Consent(s.config.Host)
+	comparison, err := s.self().Compare(packs)
+	if err != nil {
+		return err
+	}
+	s.hearing.Comparison = comparison
 	return s.awaitAnswer(ctx, unvouched, func() error {
 		err := comparison.Ask(ctx)
-		if _, isPending := errors.AsType[*freshness.Pending](err); !isPending {
-			return err
-		} else if !s.config.Needs.Waived && os.Remove(consent) != nil {
-			return fmt.Errorf("%w; to accept that it may have lost confirmed data, create the file %s", err, consent)
+		if _, isPending := errors.AsType[*freshness.Pending](err); isPending {
+			return s.overrule(err, comparison.Lacks)
 		}
-		s.config.Needs.Waived = true
-		s.config.Receipt.Disown(comparison.Lacks)
-		witness, err := s.witness()
-		clear(witness) // one that a settling has made would keep the loss out of the recording
 		return err
 	})
+}
+
+// overrule gives nil if the operator accepts a log for which the referees have not vouched. It may be known to lack a position.
+func (s *server) overrule(pending error, lacks *record.Receipt) error {
+	m, id := s.machine, s.config.Host
+	s.config.Needs.Waived = s.config.Needs.Waived || m.IsLossAccepted(id) && os.Remove(m.Consent(id)) == nil
+	if file, isGiven := m.ConsentToStart(id, fmt.Sprint(unvouched, lacks)); !isGiven && !s.config.Needs.Waived {
+		return fmt.Errorf("%w; to accept that it may have lost confirmed data, create the file %s", pending, file)
+	}
+	if lacks == nil && !s.config.Needs.Waived { // to do without a referee is not to accept a loss that the disk itself shows
+		if err := host.Examine(s.config); err != nil {
+			return err
+		}
+	}
+	if err := s.goBack(); err != nil {
+		return err
+	}
+	s.config.Receipt.Disown(lacks)
+	witness, err := s.witness()
+	clear(witness) // one that a settling has made would keep the loss out of the recording
+	return err
 }
 
 // awaitAnswer asks again for as long as the answer is pending.
@@ -170,6 +201,8 @@ func (s *server) awaitAnswer(ctx context.Context, state admin.State, ask func() 
 func (s *server) noteBoot() error {
 	self := s.self()
 	if err := errors.Join(s.machine.EndFounding(self.ID), self.MakeHome(), s.lives.Begin(), self.EndDoubt()); err != nil {
+		return err
+	} else if err := errors.Join(s.machine.SpendConsents(self.ID), s.holdUntrusted(), s.openHearing()); err != nil {
 		return err
 	}
 	s.referee.Booted.Store(true)

@@ -34,12 +34,14 @@ type health struct {
 	detail    string
 	since     time.Time // the phase began, or the loop was last sampled
 	flushWait time.Duration
+	unheard   string      // see whyUnheard
 	ledAt     []time.Time // by slot: when the node last knew of a leader, or needed none
+	serves    []bool      // by slot: it serves, or its design does not say
 	failed    []int       // the nodes that a step has stopped
 }
 
 func newHealth(nodes []deploy.Node) *health {
-	return &health{nodes: nodes, phase: admin.Starting, since: time.Now(), ledAt: make([]time.Time, len(nodes))}
+	return &health{nodes: nodes, phase: admin.Starting, since: time.Now(), ledAt: make([]time.Time, len(nodes)), serves: make([]bool, len(nodes))}
 }
 
 // enter begins a phase in which the loop does not run.
@@ -67,16 +69,17 @@ func (s *server) sampleHealth() {
 	if s.gossip != nil {
 		s.gossip.Vouch(s.isWell)
 	}
-	h := s.health
+	h, unheard := s.health, s.whyUnheard()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.since = time.Now()
-	h.flushWait = s.host.FlushWait()
+	h.flushWait, h.unheard = s.host.FlushWait(), unheard
 	slot := 0
 	for status := range s.host.Loads() {
 		if h.phase != "" || status.Role == "" || status.Role == port.Leader || status.Leader != 0 || s.config.Design.Declared.Status.Leader == "" {
 			h.ledAt[slot] = h.since
 		}
+		h.serves[slot] = status.Serving || s.config.Design.Declared.Status.Serving == ""
 		slot++
 	}
 	h.phase = ""
@@ -102,8 +105,22 @@ func (h *health) state(patience time.Duration) (state admin.State, problem strin
 		return admin.Hung, fmt.Sprintf("its loop has been stuck in a step or a write for %v", age.Round(grain))
 	case h.flushWait >= hungAfter:
 		return admin.Hung, fmt.Sprintf("its disk has not finished a flush in %v", h.flushWait.Round(grain))
+	case h.unheard != "":
+		return unvouched, h.unheard
 	}
 	return "", ""
+}
+
+// idleGroups lists the groups of the nodes that do not serve.
+func (h *health) idleGroups() (groups []int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for slot, n := range h.nodes {
+		if h.phase != "" || !h.serves[slot] {
+			groups = append(groups, n.Group)
+		}
+	}
+	return groups
 }
 
 // ailments is what the host tells the others about its nodes.

@@ -185,12 +185,12 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	queuePrints(s.messages)
 	if command == "settle" {
 		if err := s.requireHome(); err != nil {
-			return s.explainLoss(err)
+			return err
 		}
 		if err := s.findCompany(ctx); err != nil {
 			return err
 		}
-		return s.explainLoss(s.settle())
+		return s.settle()
 	}
 	s.lock.ObeyStop()
 	untie, err := s.tune()
@@ -209,7 +209,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	} else if errors.Is(err, errRecalled) {
 		s.again, err = true, nil
 	} else {
-		return s.explainLoss(err)
+		return err
 	}
 	if err != nil || !s.again {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -41,6 +42,11 @@ func (s *server) mobility(ctx context.Context, scope admin.Scope) (m admin.Mobil
 	from, _ := versions.Folder{Cluster: s.machine.Cluster}.UnderWay()
 	if m.IsUpgrading = from != ""; m.IsUpgrading && scope == admin.AnyMove {
 		return m, admin.ErrUpgrading
+	}
+	for _, n := range s.machine.NodesOn(s.config.Host) {
+		if s.self().IsDistrusted(n.ID) { // its heir would not know
+			return admin.Mobility{}, fmt.Errorf("the disk of node %d has gone back; first run \"instep trust\"", n.ID)
+		}
 	}
 	d := s.config.Design
 	m.Rebuilds = !slices.ContainsFunc(d.Roles, func(r node.Role) bool { return !r.ReadsBoot }) && !slices.ContainsFunc(d.Schema.Roles, stopsIfBlank)
@@ -93,7 +99,7 @@ func (s *server) packLate(ctx context.Context) error {
 	}
 	old := &server{config: s.config, machine: machine.Machine{Cluster: before}, health: s.health, started: s.started, lock: s.lock, comparison: s.comparison,
 		recalls: s.recalls, errands: s.errands, stopped: make(chan struct{}), parent: s.parent}
-	old.config.Cluster = before
+	old.config.Cluster, old.config.Accept = before, old.acceptLoss
 	old.config.Needs = old.needs(s.config.Design.Schema)
 	old.config.Needs.Waived = s.config.Needs.Waived
 	defer old.close()
@@ -104,7 +110,7 @@ func (s *server) packLate(ctx context.Context) error {
 	}
 	if err := old.requireHome(); err != nil {
 		return err
-	} else if err := old.awaitReferees(ctx, ""); err != nil {
+	} else if err := old.compareLog(ctx, true); err != nil {
 		return err
 	} else if err := host.Examine(old.config); err != nil { // settling passes over an empty disk
 		return err
@@ -193,5 +199,6 @@ func (s *server) tellReferees(c *deploy.Cluster) {
 	}
 	self := freshness.Host{Machine: machine.Machine{Cluster: c}, ID: s.config.Host}
 	written := s.config.Receipt.Written()
-	s.stopTelling = s.untilClosed(func(ctx context.Context) { self.Tell(ctx, written) })
+	s.hearing.Follow(self)
+	s.stopTelling = s.untilClosed(func(ctx context.Context) { self.Tell(ctx, written, &s.hearing) })
 }

@@ -1,14 +1,12 @@
 package serve
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
-	"instep/internal/engine/process/freshness"
 	"instep/internal/engine/process/machine"
 	"instep/runtime/schema"
 )
@@ -44,16 +42,16 @@ func examine(config host.Config, m machine.Machine) error {
 	defer s.close()
 	s.config.Needs = s.needs(written)
 	// The consent stays for the start that makes use of it.
-	if _, missing := os.Stat(m.Consent(config.Host)); missing == nil {
+	if m.IsLossAccepted(config.Host) {
 		return nil
 	}
 	if err := s.openFiles(); err != nil {
 		return err
 	}
 	if err := s.requireHome(); err != nil || s.config.Needs == (wal.Need{}) {
-		return s.explainLoss(err)
+		return err
 	}
-	return s.explainLoss(host.Examine(s.config))
+	return host.Examine(s.config)
 }
 
 // openDisk opens the host's files, and says what any opening of its log must find in them.
@@ -62,7 +60,7 @@ func (s *server) openDisk() error {
 		return err
 	}
 	s.config.Needs = s.needs(s.config.Design.Schema)
-	s.config.Needs.Waived = os.Remove(s.machine.Consent(s.config.Host)) == nil
+	s.config.Needs.Waived = s.machine.IsLossAccepted(s.config.Host) && os.Remove(s.machine.Consent(s.config.Host)) == nil
 	return nil
 }
 
@@ -77,7 +75,7 @@ func (s *server) openFiles() error {
 	if err != nil {
 		return err
 	}
-	s.config.Disk = disk
+	s.config.Disk, s.config.Accept = disk, s.acceptLoss
 	s.closers = append(s.closers, func() { _ = disk.Close() })
 	receipt, err := wal.OpenReceipt(m.Receipt(id))
 	if err != nil {
@@ -96,11 +94,11 @@ func (s *server) settle() error {
 	return s.self().MakeHome()
 }
 
-// explainLoss adds the ways out to an error for unmet needs.
-func (s *server) explainLoss(err error) error {
-	if !errors.Is(err, wal.ErrLostData) && !errors.Is(err, freshness.ErrCopy) && !errors.Is(err, freshness.ErrRetired) {
-		return err
+// acceptLoss gives nil if the operator has accepted a loss, and else adds the ways out to its error.
+func (s *server) acceptLoss(loss error) error {
+	file, isGiven := s.machine.ConsentToStart(s.config.Host, loss.Error())
+	if !isGiven && !s.config.Needs.Waived {
+		return fmt.Errorf("%w; bring the data back, or accept the loss with \"instep up --revive\" or by creating the file %s", loss, file)
 	}
-	return fmt.Errorf("%w; bring the data back, or accept the loss with \"instep up --revive\" or by creating the file %s",
-		err, s.machine.Consent(s.config.Host))
+	return s.goBack()
 }

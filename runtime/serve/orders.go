@@ -79,9 +79,14 @@ func (s *server) order(ctx context.Context, order admin.Order) (accepted bool, e
 		}
 	}
 	s.config.Log.Info("order", "node", order.Node, "op", order.Op)
-	reply, err := s.call(ctx, o.caller, body)
+	reply, err := s.callThen(ctx, o.caller, body, func() {
+		if order.Op == declare.Trust {
+			s.host.Resume(order.Node)
+		}
+	})
 	if err == nil && order.Op == declare.Trust {
 		s.waiveRegistering()
+		err = s.self().EndDistrust(order.Node)
 	}
 	return err == nil && o.book.Accepted(reply), err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"time"
 
 	"instep/internal/engine/disk/record"
@@ -31,7 +30,9 @@ func (s *server) openRegistry() error {
 		return err
 	}
 	s.registry, err = s.self().Registry(s.lives, record.ReadWitness(witness) == nil && !isCopy && !s.config.Found)
-	s.config.MayLink = s.registry.MayLink
+	if err == nil {
+		s.config.MayLink, s.registry.Idle = s.registry.MayLink, s.health.idleGroups
+	}
 	return err
 }
 
@@ -69,9 +70,10 @@ func (s *server) register(ctx context.Context) error {
 			s.config.Log.Warn("cannot tell the referees of this start", "reason", err)
 		}
 	})
+	isLossAccepted := s.config.Needs.Waived
 	s.untilClosed(func(ctx context.Context) {
 		for !s.registry.MayLink() {
-			if s.config.Needs.Waived || s.hasNoOldDisks() || os.Remove(s.machine.Consent(s.config.Host)) == nil {
+			if _, isGiven := s.consentToLink(); isGiven || isLossAccepted || s.hasNoOldDisks() {
 				s.waiveRegistering()
 			}
 			if machine.Sleep(ctx, consentEvery) != nil {
@@ -101,9 +103,12 @@ func (s *server) spendSeal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.config.Log.Info("spent the seal of its last stop", "counts", sealed != nil)
 	witness, err := s.witness()
-	copy(witness, sealed)
+	if err == nil && sealed != nil {
+		copy(witness, sealed)
+		err = s.self().Vouched()
+	}
+	s.config.Log.Info("spent the seal of its last stop", "counts", sealed != nil)
 	return err
 }
 
@@ -130,7 +135,12 @@ func (s *server) whyUnlinked() string {
 	if s.registry.HasWaiver() {
 		return why
 	}
-	return fmt.Sprintf("%s; to accept that an old copy of its disk could count later, create the file %s", why, s.machine.Consent(s.config.Host))
+	file, _ := s.consentToLink()
+	return fmt.Sprintf("%s; to accept that an old copy of its disk could count later, create the file %s", why, file)
+}
+
+func (s *server) consentToLink() (file string, isGiven bool) {
+	return s.machine.ConsentTo(s.config.Host, fmt.Sprint("unlinked", s.started))
 }
 
 // leaveSeal follows a clean stop. A host that starts again by itself keeps its witness, and so needs none.

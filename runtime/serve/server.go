@@ -60,6 +60,8 @@ type server struct {
 	nextSample  time.Duration
 	troubles    troubles
 	referee     freshness.Referee
+	hearing     freshness.Hearing
+	unheardAt   time.Duration // when its outputs were found to have waited long for that, or 0
 	lives       *freshness.Lives
 	stopTelling func() // nil unless it tells referees its positions
 	parent      *handover.Parent
@@ -285,6 +287,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	s.comparison.ask()
 	s.config.MaxRun = maxRun
 	s.config.RealTime = true
+	s.config.IsHeard = s.hearing.Covers
 	if s.keepsAnything(c.NodesOn(id)) {
 		s.config.Lives = s.lives
 	}

@@ -93,6 +93,11 @@ type Config struct {
 	Found bool
 	// Needs is what the nodes must find on the disk.
 	Needs wal.Need
+	// Accept is as in wal.Config.
+	Accept func(loss error) error
+	// IsHeard, if set, reports whether another machine knows that the log has been flushed up to a position.
+	// Outputs then wait for that, as they do for the flush. A change of its answer must wake Net.
+	IsHeard func(position int64) bool
 	// MayLink is as in link.Config.
 	MayLink func() bool
 	// Beside is recorded with the boot.
@@ -164,6 +169,7 @@ type Host struct {
 	nextAttest          time.Duration
 	attested            int           // the last lot of nodes that was attested
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
+	isUnheard           bool          // the last flush has ended, and its outputs wait for IsHeard
 	flushAt             time.Duration // when the last flush began
 	backlogs            int           // ports with requests that wait for the disk
 	firstPort           int           // the one whose requests are admitted first
@@ -264,7 +270,7 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 			EvenCheckpoints: cfg.EvenCheckpoints, Format: cfg.Format},
 		Disk: cfg.Disk, Copy: cfg.Copy, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
 		Schema: h.schema, Logger: h.Log, Wake: wake, Waker: cfg.Waker, Random: h.random.Uint64,
-		Needs: cfg.Needs, Beside: cfg.Beside, Receipt: cfg.Receipt, Vacant: cfg.Cluster.Vacant(cfg.Host),
+		Needs: cfg.Needs, Accept: cfg.Accept, Beside: cfg.Beside, Receipt: cfg.Receipt, Vacant: cfg.Cluster.Vacant(cfg.Host),
 	}, recovering{h})
 	h.log = log
 	if err == nil {
@@ -417,16 +423,18 @@ func (h *Host) drain() error {
 	if err != nil {
 		return err
 	}
-	if flushed {
+	hasWritten := len(h.dirty)+len(h.flushing) > 0
+	if flushed || h.isUnheard {
 		h.flushDone()
 	}
 	if err := h.flushNow(h.members); err != nil {
 		return err
 	}
+	h.flushDone()
 	if err := h.record(h.members); err != nil {
 		return err
 	}
-	if h.mesh != nil {
+	if h.mesh != nil && (!hasWritten || h.awaitHearing()) {
 		h.emit(h.members)
 	}
 	return nil

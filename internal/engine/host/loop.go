@@ -61,6 +61,8 @@ func (h *Host) iterate() error {
 	if h.Design.Coarse && h.needsFlush() {
 		if err := h.flushNow(h.turn); err != nil {
 			return err
+		} else if h.isHeard() {
+			h.flushDone()
 		}
 	}
 	flush := h.needsFlush() && h.now >= h.flushDue()
@@ -113,6 +115,9 @@ func (h *Host) gather() error {
 		return err
 	}
 	if flushed {
+		h.flushEnded()
+	}
+	if h.isUnheard && (len(h.flushing) == 0 || h.isHeard()) {
 		h.flushDone()
 	}
 	// An idle tick is taken early if the heartbeats have woken the host anyway.
@@ -208,7 +213,7 @@ func (h *Host) join(m *member) {
 }
 
 func (h *Host) needsFlush() bool {
-	return !h.log.Flushing() && (len(h.dirty) > 0 || h.log.WantsFlush())
+	return !h.log.Flushing() && !h.isUnheard && (len(h.dirty) > 0 || h.log.WantsFlush())
 }
 
 func (h *Host) flushBegun() {
@@ -232,9 +237,14 @@ func (h *Host) startFlush() {
 	}
 }
 
+func (h *Host) flushEnded() {
+	h.noteFlush(h.now - h.flushAt)
+	h.isUnheard = true
+}
+
 // flushDone tells the witness and the nodes. The next block stores the one before it releases the others' outputs.
 func (h *Host) flushDone() {
-	h.noteFlush(h.now - h.flushAt)
+	h.isUnheard = false
 	if len(h.flushing) > 0 {
 		h.stats.HoldTime.Add(h.now-h.flushingAt, 1)
 	}
@@ -252,7 +262,7 @@ func (h *Host) flushNow(members []*member) error {
 	if err := h.recordAndFlush(members); err != nil {
 		return err
 	}
-	h.flushDone()
+	h.flushEnded()
 	return nil
 }
 

@@ -31,6 +31,7 @@ type member struct {
 	status                    port.Status
 	requests                  int64
 	isActive, inTurn, isDirty bool // it is in the host's list of that name
+	isSuspended               bool
 	arming                    bool // what the running flush will tell the witness
 	slowness                  time.Duration
 	envelope                  link.Envelope

@@ -27,7 +27,7 @@ func WrittenBy(data fs.FS) (*schema.Schema, error) {
 // Examine refuses a disk that does not meet cfg.Needs, whichever design wrote it. It changes no data.
 func Examine(cfg Config) error {
 	return wal.Examine(wal.Config{Disk: cfg.Disk, Identity: cfg.identity(), Vacant: cfg.Cluster.Vacant(cfg.Host),
-		Schema: cfg.Design.Schema, Logger: cfg.Log, Needs: cfg.Needs, Receipt: cfg.Receipt})
+		Schema: cfg.Design.Schema, Logger: cfg.Log, Needs: cfg.Needs, Accept: cfg.Accept, Receipt: cfg.Receipt})
 }
 
 // Rehearse finds out whether cfg's design can take over a host's data from another design. It writes nothing.

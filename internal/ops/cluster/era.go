@@ -52,8 +52,12 @@ func requireOneRelease(group []Node) error {
 		return nil
 	}
 	old := group[slices.IndexFunc(group, lacksLineage)]
-	return fmt.Errorf("nothing was changed: node %d has not been upgraded, and the nodes of the last run of trust do not hear it until it is\n"+
-		"    hint: stop host %d, trust other nodes, such as a blank replacement, and then start it on an empty disk and finish the upgrade", old.ID, old.Host)
+	if old.progress > 0 && !slices.ContainsFunc(group, func(n Node) bool { return len(n.era().lineage) > 0 && n.progress > 0 }) {
+		return refuseTrust("node %d has not been upgraded, and the nodes of the last run of trust, which have applied nothing, do not hear it\n"+
+			"    hint: keep its disk; start those nodes with their data folders moved aside, and trust it with them", old.ID)
+	}
+	return refuseTrust("node %d has not been upgraded, and the nodes of the last run of trust do not hear it until it is\n"+
+		"    hint: stop host %d, trust other nodes, such as a blank replacement, and then start it with its data folder moved aside, and finish the upgrade", old.ID, old.Host)
 }
 
 func (e era) tag() int64 { return e.term / eraTerms % eraTags }
@@ -152,7 +156,7 @@ func latestEra(group []Node, last era) (reached era, _ error) {
 	if len(histories) <= 1 {
 		return reached, nil
 	}
-	return era{}, fmt.Errorf("nothing was changed: earlier runs of trust have left group %d with different histories, and nothing shows which is the latest: that of %s\n"+
+	return era{}, refuseTrust("earlier runs of trust have left group %d with different histories, and nothing shows which is the latest: that of %s\n"+
 		"    hint: keep one: stop the nodes of the others, empty their data folders, start them, and name them too%s",
 		nodes[0].Group, strings.Join(histories, ", and that of "), known)
 }

@@ -32,3 +32,13 @@ func TestNoEraBeginsWithANodeThatAnIncarnationShutsOut(t *testing.T) {
 		}
 	}
 }
+
+func TestNoHintEmptiesTheOnlyDiskWithData(t *testing.T) {
+	err := requireOneRelease([]Node{
+		{ID: 0, up: true, term: runTerms, Vars: map[string]any{declare.LineageVar: `<<"A">>`}},
+		{ID: 1, up: true, term: runTerms, progress: 100, Vars: map[string]any{}},
+	})
+	if err == nil || !strings.Contains(err.Error(), "keep its disk") {
+		t.Error(err)
+	}
+}

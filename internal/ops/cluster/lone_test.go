@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,4 +50,29 @@ func TestALoneReplicaRefusesADiskThatHasLostData(t *testing.T) {
 	succeed(t, os.RemoveAll(data), os.Rename(whole, data))
 	must(Up(t.Context(), Options{Dir: f.Dir}))
 	expect(t, connectAlone(t, f), "get k", "acknowledged")
+}
+
+func TestALoneReplicaThatHasGoneBackServesOnlyInANewIncarnation(t *testing.T) {
+	t.Parallel()
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 1})
+	bringBack := purse{f, t, 0}.killedDisk()
+	expect(t, connectAlone(t, f), "set k lost", "OK")
+	bringBack()
+	noError(t, f.AcceptLoss(0))
+	for range 2 { // a restart does not end the wait
+		must(f.Down(t.Context()))
+		noError(t, f.Start(0))
+		eventually(t, "it asked for trust", func() bool {
+			n := f.Status(t.Context()).Nodes[0]
+			if n.Serving {
+				t.Fatal("it serves")
+			}
+			return n.Unsure && strings.Contains(n.Problem, "instep trust")
+		})
+	}
+	noError(t, f.Trust(t.Context(), []int{0}, TrustOptions{}))
+	must(f.Down(t.Context()))
+	must(Up(t.Context(), Options{Dir: f.Dir}))
+	expect(t, connectAlone(t, f), "exists k", "0")
+	eventually(t, "it had an incarnation", func() bool { return len(f.Status(t.Context()).Nodes[0].era().lineage) == 1 })
 }

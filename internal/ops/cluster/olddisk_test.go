@@ -59,7 +59,7 @@ func TestAHostStartsOnADiskFromTwoUpgradesAgo(t *testing.T) {
 func (p purse) settleAnything(binary string) {
 	node, script := filepath.Join(p.t.TempDir(), "node"), filepath.Join(p.t.TempDir(), "script")
 	noError(p.t, exec.Command("cp", binary, node).Run())
-	noError(p.t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\n[ \"$1\" = settle ] && touch '%s'\nexec '%s' \"$@\"\n", p.Consent(0), node), 0o600))
+	noError(p.t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\n[ \"$1\" = settle ] && echo any >'%s'\nexec '%s' \"$@\"\n", p.Consent(0), node), 0o600))
 	noError(p.t, exec.Command("install", script, binary).Run())
 }
 

@@ -1,9 +1,7 @@
 package cluster
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,7 +42,9 @@ func (s *Status) remedy(group []Node) string {
 			counting++
 		}
 	}
-	if len(absent) == 0 || counting > len(group)/2 || counting+len(absent) == len(group) {
+	if empty := slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !n.Unsure || !n.leaderless || n.term > 0 || n.progress > 0 }); len(absent) == 0 && len(empty) > len(group)/2 {
+		return `most of the disks are empty: bring their data back, or give up what only they held, with "instep trust"`
+	} else if len(absent) == 0 || counting > len(group)/2 || counting+len(absent) == len(group) {
 		return ""
 	}
 	slices.Sort(absent)
@@ -95,28 +95,4 @@ func (s *Status) Caution() string {
 	}
 	return fmt.Sprintf("too few peers know that these hosts have started: %s; snapshots of their disks could undo the writes from now on, "+
 		"so start the absent hosts, and restore no snapshot until they have met these", someOf(s.Waived))
-}
-
-// forgoSeals has the hosts boot that wait to spend their seals, in the groups of some nodes. Their nodes are then unsure.
-func (f *Folder) forgoSeals(ctx context.Context, nodes []int) (*Status, error) {
-	s := f.Status(ctx)
-	var sealed []int
-	for _, n := range s.Nodes {
-		isNamed := func(other Node) bool { return slices.Contains(nodes, other.ID) }
-		if n.Role != string(admin.Sealed) || !slices.ContainsFunc(s.Group(n.Group), isNamed) {
-			continue
-		}
-		if err := f.admin.Post(ctx, n.Host, admin.ForgoPath, []byte("true"), new(bytes.Buffer)); err != nil {
-			return nil, err
-		}
-		sealed = append(sealed, n.ID)
-	}
-	if len(sealed) == 0 {
-		return s, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, trustTimeout)
-	defer cancel()
-	return f.await(ctx, func(s *Status) (bool, error) {
-		return !slices.ContainsFunc(sealed, func(id int) bool { return !s.Nodes[id].Up() }), nil
-	})
 }

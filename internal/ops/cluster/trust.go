@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -34,39 +35,24 @@ func (f *Folder) Trust(ctx context.Context, nodes []int, o TrustOptions) error {
 	if err != nil {
 		return err
 	}
-	s, err := f.forgoSeals(ctx, nodes)
-	if err != nil {
-		return err
-	}
-	nodes = f.leftToTrust(s, nodes, runs)
-	if err := s.requireUnsure(nodes); err != nil {
-		return err
-	}
-	trusted := map[int][]Node{} // by group
-	var groups []int
-	for g := range s.Groups {
-		group := s.Group(g)
-		if err := requireOnceSure(group, nodes, runs[group[0].Group]); err != nil {
+	s := f.Status(ctx)
+	sealed := s.sealedBeside(nodes)
+	if len(sealed) > 0 {
+		if _, err := f.planTrust(s.unsealed(sealed), nodes, runs, TrustOptions{AbsentStayOff: true}); err != nil {
+			return err
+		} else if s, err = f.forgoSeals(ctx, sealed); err != nil {
 			return err
 		}
-		chosen, err := chooseTrusted(group, nodes, f.statusNames())
-		if err != nil {
-			return err
-		}
-		if len(chosen) > 0 {
-			if err := s.requireAbsent(group); err != nil {
-				return err
-			} else if err := f.requireFullest(group, chosen); err != nil {
-				return err
-			} else if err := requireSafeReturn(group); err != nil && !o.AbsentStayOff {
-				return err
-			}
-			groups = append(groups, group[0].Group)
-			trusted[group[0].Group] = chosen
-		}
 	}
-	eras, err := f.beginEras(s.Nodes, groups)
-	if err != nil {
+	trusted, err := f.planTrust(s, nodes, runs, o)
+	groups := slices.Sorted(maps.Keys(trusted))
+	var eras map[int]era
+	if err == nil {
+		eras, err = f.beginEras(s.Nodes, groups)
+	}
+	if err != nil && len(sealed) > 0 {
+		return afterForgoing(err)
+	} else if err != nil {
 		return err
 	}
 	for _, g := range groups {
@@ -86,6 +72,36 @@ func (f *Folder) Trust(ctx context.Context, nodes []int, o TrustOptions) error {
 		return !slices.ContainsFunc(groups, func(g int) bool { return !compare(s.Group(g)) }), nil
 	})
 	return err
+}
+
+// planTrust gives, by group, the named nodes that are to get the order. It changes nothing.
+func (f *Folder) planTrust(s *Status, nodes []int, runs map[int]lastRun, o TrustOptions) (map[int][]Node, error) {
+	nodes = f.leftToTrust(s, nodes, runs)
+	if err := s.requireUnsure(nodes); err != nil {
+		return nil, err
+	}
+	trusted := map[int][]Node{}
+	for g := range s.Groups {
+		group := s.Group(g)
+		if err := requireOnceSure(group, nodes, runs[group[0].Group]); err != nil {
+			return nil, err
+		}
+		chosen, err := chooseTrusted(group, nodes, f.statusNames())
+		if err != nil {
+			return nil, err
+		}
+		if len(chosen) > 0 {
+			if err := s.requireAbsent(group); err != nil {
+				return nil, err
+			} else if err := f.requireFullest(group, chosen); err != nil {
+				return nil, err
+			} else if err := requireSafeReturn(group); err != nil && !o.AbsentStayOff {
+				return nil, err
+			}
+			trusted[group[0].Group] = chosen
+		}
+	}
+	return trusted, nil
 }
 
 func sureNodes(group []Node) []Node {
@@ -130,7 +146,7 @@ func requireOnceSure(group []Node, named []int, known lastRun) error {
 	}
 	for _, n := range group {
 		if n.Up() && n.Unsure && !isNamed(n) && slices.Contains(known.Sure, n.ID) {
-			return fmt.Errorf("nothing was changed: node %d was sure in a run of trust that was cut short, and may hold writes that the named nodes lack\n"+
+			return refuseTrust("node %d was sure in a run of trust that was cut short, and may hold writes that the named nodes lack\n"+
 				"    hint: name node %[1]d too; to give up what only it holds, stop host %d instead", n.ID, n.Host)
 		}
 	}
@@ -171,7 +187,7 @@ func (s *Status) requireAbsent(group []Node) error {
 		default:
 			continue
 		}
-		return fmt.Errorf("nothing was changed: node %d is %s, but its host %s, so it could help to elect a leader that lacks the named nodes' writes\n"+
+		return refuseTrust("node %d is %s, but its host %s, so it could help to elect a leader that lacks the named nodes' writes\n"+
 			"    hint: run the command again once host %d answers, or has been stopped", n.ID, n.Role, sign, n.Host)
 	}
 	return nil
@@ -183,7 +199,7 @@ func requireSafeReturn(group []Node) error {
 	if absent < 0 || keepsLineage(group) {
 		return nil
 	}
-	return fmt.Errorf("nothing was changed: node %d is absent, and in this version of the design it could come back and overwrite the named nodes' writes\n"+
+	return refuseTrust("node %d is absent, and in this version of the design it could come back and overwrite the named nodes' writes\n"+
 		"    hint: start it; or see that it is off and starts only on an empty disk, and confirm that with --absent-stay-off", group[absent].ID)
 }
 
@@ -213,12 +229,16 @@ func chooseTrusted(group []Node, named []int, names declare.Status) (chosen []No
 		return chosen, nil
 	} else if len(chosen) < room {
 		// Each run begins an era, and a node that is two behind is left out of its group.
-		return nil, fmt.Errorf("nothing was changed: group %d would still lack a majority; start %d of its unsure nodes, and name them in one command", group[0].Group, room)
+		return nil, refuseTrust("group %d would still lack a majority; start %d of its unsure nodes, and name them in one command", group[0].Group, room)
 	}
 	var described []string
 	for _, n := range chosen {
-		described = append(described, fmt.Sprintf("node %d has applied %d and is in term %d", n.ID, n.progress, n.term))
+		holds := fmt.Sprintf("has applied %d and is in term %d", n.progress, n.term)
+		if n.Role == string(admin.Sealed) {
+			holds = "stopped cleanly"
+		}
+		described = append(described, fmt.Sprint("node ", n.ID, " ", holds))
 	}
-	return nil, fmt.Errorf("nothing was changed: name at most %d of the nodes of group %d, or some could elect a leader without the others, and overwrite what those hold\n"+
+	return nil, refuseTrust("name at most %d of the nodes of group %d, or some could elect a leader without the others, and overwrite what those hold\n"+
 		"    hint: %s", room, group[0].Group, strings.Join(described, "; "))
 }

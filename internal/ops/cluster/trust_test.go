@@ -530,7 +530,7 @@ func TestANodeThatHeardOfAnUnfinishedTrustFollowsTheNext(t *testing.T) {
 	expect(t, connect(t, f), "set k acknowledged", "OK")
 	awaitLevel(t, f)
 	cutAllPower(t, f)
-	succeed(t, os.WriteFile(f.Consent(3), nil, 0o600), f.Start(0), f.Start(3), f.Start(4)) // the last is only a referee, and gets no links
+	succeed(t, f.AcceptLoss(3), f.Start(0), f.Start(3), f.Start(4)) // the last is only a referee, and gets no links
 	eventually(t, "it was unsure", func() bool { return f.Status(t.Context()).Nodes[0].Unsure })
 	unfinished := must(f.beginEras(f.Status(t.Context()).Nodes, []int{0}))[0]
 	succeed(t, f.orderTrust(t.Context(), 0, unfinished))

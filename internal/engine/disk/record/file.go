@@ -95,6 +95,11 @@ func ReadRange(dir fs.FS, name string, from, to int64) ([]byte, error) {
 	return f.readRange(from, min(to, size))
 }
 
+// HasUnreadablePage reports whether ReadRange has given a whole page as it gives one that the disk cannot read.
+func HasUnreadablePage(read []byte) bool {
+	return bytes.Contains(read, bytes.Repeat([]byte{0xff}, pageSize))
+}
+
 // FirstWritten gives the offset of a file's first byte that is not zero, or -1.
 func FirstWritten(dir fs.FS, name string) (int64, error) {
 	f, size, err := openFile(dir, name)

@@ -35,6 +35,9 @@ type flushPlan struct {
 // Flushing reports whether a flush is running.
 func (l *Log) Flushing() bool { return l.flush.running }
 
+// Flushed is the position up to which the log is durable.
+func (l *Log) Flushed() int64 { return l.flushed }
+
 // WantsFlush reports whether a full segment, a long tail or a checkpoint waits for a flush.
 func (l *Log) WantsFlush() bool {
 	return len(l.full) > 0 || l.tailIsDue() || l.waitsBeyond(l.flushing)

@@ -61,6 +61,8 @@ type Config struct {
 	Waker int
 	// Needs is what the nodes must find on the disk. Open refuses one that has less, and leaves its log as it is.
 	Needs Need
+	// Accept, if set, is given the error for a disk that does not meet the Needs, even waived ones. Its result takes the place of that.
+	Accept func(loss error) error
 	// Beside is recorded with the boot.
 	Beside record.Company
 	// Receipt, if set, is kept up to date, and is evidence for Open.

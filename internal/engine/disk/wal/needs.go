@@ -36,11 +36,21 @@ func (stateless) Restore(*record.Checkpoint, *wire.Reader) error { return nil }
 func (stateless) Replay(int, string) error                       { return nil }
 
 func (r *recovery) checkNeeds() error {
+	switch loss := r.loss(); {
+	case loss != nil && r.Accept != nil:
+		return r.Accept(loss)
+	case r.Needs.Waived:
+		return nil
+	default:
+		return loss
+	}
+}
+
+// loss says what the disk lacks of the Needs, or is nil.
+func (r *recovery) loss() error {
 	isEmpty := r.reader == nil || slices.ContainsFunc(r.rebuilt, func(n rebuilt) bool { return n.lost && !n.begun })
 	looksDamaged := !r.vouched && (r.end == record.Damaged || r.end == record.Shortened)
 	switch {
-	case r.Needs.Waived:
-		return nil
 	case r.Needs.Data && isEmpty:
 		return fmt.Errorf("a node's data is missing, and %w", ErrLostData)
 	case !r.Needs.Latest || r.reader == nil:

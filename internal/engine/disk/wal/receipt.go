@@ -20,9 +20,9 @@ type Receipt struct {
 	birth uint64 // of the file
 	page  []byte
 	// Writes go to one page, and move on when a flush of the file begins. So one of the three is always at rest.
-	current int
-	isDirty bool
-	written chan struct{}
+	current                int
+	isDirty, isAheadOfSeal bool
+	written                chan struct{}
 
 	isDisowned bool
 	elsewhere  *record.Receipt // stands in for a disowned receipt
@@ -122,7 +122,7 @@ func (r *Receipt) reset(flushed record.Receipt) error {
 	r.isDisowned = false
 	r.elsewhere = nil
 	// The receipt now shows what a broken seal did, and no power cut may bring that seal back.
-	return errors.Join(r.reseal(), syncPath(filepath.Dir(r.file.Name())))
+	return r.resealDurably()
 }
 
 func (r *Receipt) write(flushed record.Receipt) error {
@@ -131,7 +131,7 @@ func (r *Receipt) write(flushed record.Receipt) error {
 	}
 	flushed.Birth = cmp.Or(flushed.Birth, r.birth)
 	flushed.Store(r.page)
-	r.isDirty = true
+	r.isDirty, r.isAheadOfSeal = true, true
 	_, err := r.file.WriteAt(r.page, int64(r.current)*pageSize)
 	select {
 	case r.written <- struct{}{}:

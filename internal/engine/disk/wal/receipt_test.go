@@ -229,7 +229,7 @@ func TestABackupThatIsWrittenOverItsFolderIsACopy(t *testing.T) {
 				return flush(l)
 			})
 		},
-		"some seconds before a kill": func() error {
+		"just before a kill": func() error {
 			var restore func()
 			home, err := os.Getwd()
 			defer func() {
@@ -237,9 +237,11 @@ func TestABackupThatIsWrittenOverItsFolderIsACopy(t *testing.T) {
 				restore()
 			}()
 			return errors.Join(err, during(t, filepath.Join(home, "data"), filepath.Join(t.TempDir(), "witness"), latest, func(l *wal.Log) error {
-				restore = backUp(t)
-				err := flush(l)
 				l.Tick(time.Minute)
+				_, err := l.Wait()
+				restore = backUp(t)
+				err = errors.Join(err, flush(l))
+				l.Tick(time.Minute + time.Millisecond)
 				_, late := l.Wait()
 				t.Chdir(t.TempDir()) // so that Close makes no file beside the receipt
 				return errors.Join(err, late)

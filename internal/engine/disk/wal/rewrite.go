@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"syscall"
 
 	"instep/internal/engine/disk/record"
 )
@@ -159,13 +160,31 @@ func (r *recovery) overwrite(f File, s record.Shadow) error {
 	if err := r.Disk.SyncDir(); err != nil {
 		return err
 	}
-	if _, err := f.WriteAt(s.Bytes, s.Offset); err != nil {
+	if err := r.writeOver(f, s); err != nil {
 		return err
 	}
 	if err := r.syncFile(f); err != nil {
 		return err
 	}
 	return r.Disk.Remove(name)
+}
+
+// writeOver puts a shadow's bytes in their segment. To write a part of a page the kernel must read it, so one
+// that cannot be read is written whole, with the noise that a reader finds in the rest of it.
+func (r *recovery) writeOver(f File, s record.Shadow) error {
+	_, err := f.WriteAt(s.Bytes, s.Offset)
+	if !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	pages := span{s.Offset, s.End()}.pages()
+	whole, unread := record.ReadRange(r.Disk, record.SegmentName(s.Segment), pages.from, pages.to)
+	if unread != nil || !record.HasUnreadablePage(whole) {
+		return err
+	}
+	whole = append(whole, make([]byte, int(pages.to-pages.from)-len(whole))...)
+	s.Cover(whole, pages.from)
+	_, err = f.WriteAt(whole, pages.from)
+	return err
 }
 
 func (r *recovery) syncFile(f File) error {

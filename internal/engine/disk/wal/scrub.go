@@ -59,6 +59,7 @@ func (l *Log) Tick(now time.Duration) {
 		l.flushReceipt()
 		l.untidy = true
 	}
+	l.renewSeal()
 	if l.spoilt && l.err == nil {
 		l.leaveSegment()
 	}

@@ -2,16 +2,16 @@ package wal
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/kernel"
 )
 
 // A backup that is written over a receipt leaves that file's birth as it was. So a receipt has a seal beside it: a file that is made
-// anew whenever the receipt is flushed, and holds only its own birth, in a record.Receipt's form. An older seal that is written
+// anew whenever the receipt is flushed, or by renewSeal, and holds only its own birth, in a record.Receipt's form. An older seal that is written
 // over it names another birth. A seal that is missing or garbled, as a power cut may leave it, shows nothing.
 
 // foreignBirth is that of no file.
@@ -27,7 +27,7 @@ func (r *Receipt) hasBrokenSeal() (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	content, err := io.ReadAll(f)
+	content, err := record.ReadFile(os.DirFS(filepath.Dir(f.Name())), filepath.Base(f.Name()))
 	return isOfOtherFile(record.ReadReceipt(content), kernel.Birth(f)), errors.Join(err, f.Close())
 }
 
@@ -43,4 +43,16 @@ func (r *Receipt) reseal() error {
 		_ = f.Close()
 	}
 	return nil
+}
+
+func (r *Receipt) resealDurably() error {
+	return errors.Join(r.reseal(), syncPath(filepath.Dir(r.file.Name())))
+}
+
+// renewSeal starts to make the seal anew after a flush, for nodes that could not tell an old copy by themselves.
+func (l *Log) renewSeal() {
+	if r := l.Receipt; r != nil && r.isAheadOfSeal && l.Needs.Latest && !l.receipting.running {
+		r.isAheadOfSeal = false
+		l.start(&l.receipting, r.resealDurably)
+	}
 }

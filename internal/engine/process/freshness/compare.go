@@ -2,118 +2,165 @@ package freshness
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"instep/internal/engine/disk/record"
 )
 
-// doubtFile says that the host has found no witness since the machine's boot, or has been retired, and that its log has not been compared since.
-// The witness alone cannot say so: settling a log for a change of design makes a new one, and asks nobody.
-func (h Host) doubtFile() string { return h.inMemory(".doubted") }
+const (
+	// heardNote, with the data, says that a referee has kept a position of this log.
+	heardNote = ".heard"
+	// forgoneNote lists the positions whose loss has been accepted. A former referee keeps its last for good.
+	forgoneNote = ".forgone"
+	// glance is how long a host first waits for referees that it may be able to do without.
+	glance = time.Second
+)
 
-// NoteWitness must come before any boot, with the witness as the process found it.
-// It disarms one that is in doubt, which can then still refute a log. So is one of another life than the data's: the new life that
-// follows would be taken for the latest, though this computer's last may have ended.
-func (h Host) NoteWitness(witness []byte) error {
-	found := record.ReadWitness(witness)
-	if found == nil {
-		return h.doubt()
-	}
-	isDoubted, unknown := h.IsDoubted()
-	_, isSameLife, unread := h.dataLives()
-	err := errors.Join(unknown, unread)
-	if err == nil && !isSameLife {
-		isDoubted, err = true, h.doubt()
-	}
-	if isDoubted {
-		clear(found.Armed)
-		found.Store(witness, 0)
-		found.Store(witness, 1)
-	}
-	return err
-}
-
-func (h Host) doubt() error {
-	if !h.Machine.HasRun(h.ID) || len(h.referees()) == 0 {
-		return nil
-	}
-	return os.WriteFile(h.doubtFile(), nil, 0o600)
-}
-
-// IsDoubted reports whether nothing on this machine vouches for the host's log.
-func (h Host) IsDoubted() (bool, error) {
-	content, err := readIfAny(h.doubtFile())
-	return content != nil, err
-}
-
-// EndDoubt follows a boot that goes on to take steps.
-func (h Host) EndDoubt() error { return os.RemoveAll(h.doubtFile()) }
-
-// Comparison is one of a host's log with the positions that its referees have kept.
+// Comparison is one of a host's log with the positions that other hosts have kept.
 type Comparison struct {
 	Host
-	// Lacks is a position that a referee has kept, and that the log is found not to have.
+	// Lacks is a position that one of them has kept, and that the log is found not to have.
 	Lacks *record.Receipt
 
+	question Question
+	evidence
+	hasAsked bool
+	forgone  []string
+
+	mu      sync.Mutex // after the boot
 	answers map[int]Position
 	found   map[record.Receipt]bool // whether the log has each position that was looked for
 }
 
-// Compare begins a Comparison.
-func (h Host) Compare() *Comparison {
-	return &Comparison{Host: h, answers: map[int]Position{}, found: map[record.Receipt]bool{}}
+// Compare begins a Comparison. A host that packs is not about to run its nodes, but to hand them over.
+func (h Host) Compare(packs bool) (*Comparison, error) {
+	c := &Comparison{Host: h, answers: map[int]Position{}, found: map[record.Receipt]bool{}}
+	c.question = Question{Seat: h.seat(), Nodes: nodesOn(h.Machine.Cluster, h.ID), Packs: packs}
+	c.panels = panels(h.Machine.Cluster, h.ID)
+	isDoubted, err := h.IsDoubted()
+	if err != nil {
+		return nil, err
+	}
+	c.hasWitness = !isDoubted
+	c.needsNobody = h.noDiskGoesBack() || c.hasWitness && !h.awaitsHearing()
+	if isDoubted && hasChanged(h.Machine.Cluster) {
+		c.others = slices.DeleteFunc(h.Machine.HostIDs(), func(id int) bool {
+			other := h.Machine.Hosts[id]
+			return other.Machine == h.Machine.Hosts[h.ID].Machine || other.Embedded || slices.Contains(slices.Concat(c.panels...), id)
+		})
+	}
+	if own, _ := h.receipt(); own != nil && c.hasWitness && h.Machine.HasRun(h.ID) {
+		c.found[*own] = true // recovery looks for it, and reports that error
+	}
+	_, missing := os.Stat(h.withData(heardNote))
+	forgone, err := readIfAny(h.withData(forgoneNote))
+	c.wasHeard, c.forgone = missing == nil, strings.Fields(string(forgone))
+	return c, err
 }
 
-// Ask asks the referees that have not answered yet. The error is Pending until enough have, and for good if the log Lacks something.
+// Ask asks those that have not answered yet. The error is Pending until enough have, and for good if the log Lacks something.
 func (c *Comparison) Ask(ctx context.Context) error {
-	maps.DeleteFunc(c.answers, func(_ int, p Position) bool { return !p.Booted && c.Lacks == nil }) // it may have booted since
-	silent, err := gather(ctx, c.Host, PositionPath, c.answers)
+	if !c.hasAsked && (c.hasWitness || c.needsNobody) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, glance)
+		defer cancel()
+	}
+	c.hasAsked = true
+	referees := c.referees()
+	maps.DeleteFunc(c.answers, func(id int, p Position) bool { // it may have booted since, or have another cluster file
+		return c.Lacks == nil && slices.Contains(referees, id) && (!p.Booted || p.Unfit != "")
+	})
+	silent, err := gather(ctx, c.Host, slices.Concat(referees, c.others), PositionPath, c.question, c.answers)
 	if err != nil {
 		return err
 	}
-	for _, referee := range slices.Sorted(maps.Keys(c.answers)) {
-		if has, err := c.has(c.answers[referee].Flushed); err != nil {
+	c.said = map[int]testimony{}
+	var knownTo string
+	for _, id := range slices.Sorted(maps.Keys(c.answers)) {
+		p := c.answers[id]
+		has, err := c.has(p.Flushed)
+		if err != nil {
 			return err
-		} else if !has {
-			c.Lacks = c.answers[referee].Flushed
-			return &Pending{For: fmt.Sprintf("its disk has gone back: the log lacks what machine %s knows it to have flushed", c.Machine.Hosts[referee].Machine)}
+		} else if has && p.Unfit != "" && slices.Contains(referees, id) {
+			silent[id] = fmt.Errorf("host %d cannot vouch: %s", id, p.Unfit)
+			continue
+		} else if !has && (c.Lacks == nil || c.Lacks == p.Flushed) {
+			c.Lacks, knownTo = p.Flushed, c.Machine.Hosts[id].Machine
 		}
+		c.said[id] = testimony{knows: p.Flushed != nil, refutes: !has, booted: p.Booted}
 	}
-	for _, panel := range panels(c.Machine.Cluster, c.ID) {
-		if !isEnough(panel, c.answers) {
-			return c.pendingOn(silent, "it has no witness of its disk, and starts once it has compared its log with %s")
-		}
+	switch v := c.verdict(); {
+	case v == intact:
+		return nil
+	case v == lost:
+		return &Pending{For: goneBack(knownTo)}
+	case len(silent) == 0:
+		return &Pending{For: "it has no witness of its disk, and no host is left that knows how far it had flushed"}
+	case c.hasWitness:
+		return c.pendingOn(silent, "it starts once it has compared its log with one of %s")
 	}
-	return nil
+	return c.pendingOn(silent, "it has no witness of its disk, and starts once it has compared its log with %s")
+}
+
+func goneBack(knownTo string) string {
+	return fmt.Sprintf("its disk has gone back: the log lacks what machine %s knows it to have flushed", knownTo)
+}
+
+func nameOf(r record.Receipt) string {
+	return fmt.Sprintf("%x-%d-%x", r.Log, r.Place.Position, r.Place.Sum)
 }
 
 func (c *Comparison) has(flushed *record.Receipt) (has bool, err error) {
-	if flushed == nil {
+	if flushed == nil || slices.Contains(c.forgone, nameOf(*flushed)) {
 		return true, nil
 	}
 	has, isKnown := c.found[*flushed]
 	if !isKnown {
-		has, err = flushed.IsIn(os.DirFS(c.Machine.DataDir(c.ID)))
-		c.found[*flushed] = has
+		if has, err = flushed.IsIn(os.DirFS(c.Machine.DataDir(c.ID))); err == nil {
+			c.found[*flushed] = has
+		}
 	}
 	return has, err
 }
 
-// isEnough reports whether a group's referees have all answered, or so many whose own disks are accepted
-// that the host cannot have been in a majority without one of those.
-func isEnough(panel []int, answers map[int]Position) bool {
-	answered, booted := 0, 0
-	for _, referee := range panel {
-		if answer, has := answers[referee]; has {
-			answered++
-			if answer.Booted {
-				booted++
-			}
+// Forgo follows a boot. The positions that the log was found to lack are not held against it again.
+func (c *Comparison) Forgo() error {
+	if c.Lacks == nil {
+		return nil
+	}
+	for position, has := range c.found {
+		if !has {
+			c.forgone = append(c.forgone, nameOf(position))
 		}
 	}
-	return answered == len(panel) || 2*booted > len(panel)
+	return c.noteWithData(forgoneNote, strings.Join(c.forgone, " "))
+}
+
+// askLate is for a referee that the host has started without. It must succeed before that is told a position,
+// which would replace its evidence. Any goroutine may call it. A refutation goes to object.
+func (c *Comparison) askLate(ctx context.Context, referee int, object func(error)) error {
+	c.mu.Lock()
+	answers := maps.Clone(c.answers)
+	c.mu.Unlock()
+	silent, err := gather(ctx, c.Host, []int{referee}, PositionPath, c.question, answers)
+	if err != nil {
+		return err
+	} else if silent[referee] != nil {
+		return silent[referee]
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	has, err := c.has(answers[referee].Flushed)
+	if err == nil && !has {
+		err = &Pending{For: goneBack(c.Machine.Current().Hosts[referee].Machine)}
+		object(err)
+	}
+	c.answers[referee] = answers[referee]
+	return err
 }

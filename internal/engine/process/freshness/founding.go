@@ -44,7 +44,7 @@ func (h Host) Founding(_ context.Context, asker Seat) (Founding, error) {
 // If one has run before, the ticket is void, and the host's next start is one on an empty disk.
 func (h Host) MayFound(ctx context.Context, ticket string) error {
 	answers := map[int]Founding{}
-	silent, err := gather(ctx, h, FoundingPath, answers)
+	silent, err := gather(ctx, h, h.referees(), FoundingPath, h.seat(), answers)
 	if err != nil {
 		return err
 	}

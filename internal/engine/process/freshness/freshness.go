@@ -12,6 +12,7 @@
 //
 // A host's referees are hosts on other machines, so a cluster on one machine has none but for seals. They answer as soon as their
 // processes run, before they are cleared themselves, so hosts that start together do not deadlock. No rule reads a clock.
+// The file verdict.go weighs their answers.
 package freshness
 
 import (
@@ -21,6 +22,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 )
@@ -52,11 +54,24 @@ func (h Host) noteWithData(suffix, text string) error {
 // inMemory names a file beside the host's witness, which a reboot takes.
 func (h Host) inMemory(suffix string) string { return h.Machine.Witness(h.ID) + suffix }
 
-// readIfAny gives no bytes for a file that is missing.
+// readIfAny gives no bytes for a file that is missing, and noise for a sector that cannot be read.
 func readIfAny(name string) ([]byte, error) {
-	content, err := os.ReadFile(name)
+	return readIfIn(os.DirFS(filepath.Dir(name)), filepath.Base(name))
+}
+
+func readIfIn(dir fs.FS, name string) ([]byte, error) {
+	content, err := record.ReadFile(dir, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return content, err
+}
+
+func removeDurably(name string) error {
+	if err := os.Remove(name); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return deploy.SyncDir(filepath.Dir(name))
 }

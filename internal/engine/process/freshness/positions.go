@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"instep/internal/engine/disk/record"
@@ -17,14 +19,14 @@ import (
 	"instep/internal/engine/process/machine"
 )
 
-// A host tells its referees how far it has flushed its log, and they keep that. No reply waits for it.
-// So the referees are behind by up to tellEvery and a round trip, and after a power cut of their own by up to flushEvery more.
+// A host tells its referees how far it has flushed its log, and they keep that. Replies wait for that only as Hearing says.
+// Otherwise the referees are behind by up to tellEvery and a round trip, and after a power cut of their own by up to flushEvery more.
 const (
 	tellEvery  = 100 * time.Millisecond
 	flushEvery = time.Second
 )
 
-// The paths of a Referee. Each takes a Seat.
+// The paths of a Referee. The first takes a Seat, and the second a Question.
 const (
 	// KeepPath opens a stream of reports. Each is a stored record.Receipt, padded to reportSize, and is answered with one byte.
 	KeepPath     = "/v1/position/keep"
@@ -34,12 +36,22 @@ const (
 // reportSize is within one sector, so a power cut leaves one report or the next.
 const reportSize = 128
 
+// Question asks what is known of a host's log.
+type Question struct {
+	Seat
+	// Nodes is those that it is about to run or, if it Packs, to hand over. Release 0.5.0 names none, and does not read Position.Unfit.
+	Nodes []int `json:"nodes,omitempty"`
+	Packs bool  `json:"packs,omitempty"`
+}
+
 // Position is a referee's answer about a host.
 type Position struct {
 	// Flushed is the host's last report, or nil if the referee has none.
 	Flushed *record.Receipt `json:"flushed"`
 	// Booted says that the referee's own disk has been accepted.
 	Booted bool `json:"booted"`
+	// Unfit says why the answer can refute a log, but not vouch for it, or is empty.
+	Unfit string `json:"unfit,omitempty"`
 }
 
 // Referee keeps other hosts' positions, in a file for each. Any goroutine may use it.
@@ -89,6 +101,9 @@ func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) err
 		signal(written)
 		_, _ = stream.Write(report[:1]) // the next read fails too
 	}
+	if errors.Is(err, syscall.EIO) {
+		_ = os.Remove(f.Name()) // its sector cannot be read, so the next stream makes another file
+	}
 	end()
 	close(written)
 	return errors.Join(err, <-flushed, f.Close())
@@ -115,16 +130,36 @@ func signal(c chan<- struct{}) {
 
 // Position answers a host that is starting. An empty disk has forgotten what it heard, so it vouches for nobody until it has been accepted.
 // That of a fork which has yet to arrive has forgotten nothing, and the asker may have the data that it waits for.
-func (r *Referee) Position(_ context.Context, of Seat) (Position, error) {
-	if err := r.requireRefereeOf(of.Host); err != nil {
-		return Position{}, err
+func (r *Referee) Position(_ context.Context, of Question) (Position, error) {
+	unfit := cmp.Or(r.requireRefereeOf(of.Host), r.requireHolder(of))
+	if unfit != nil && of.Nodes == nil {
+		return Position{}, unfit
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	content, err := readIfAny(r.file(of))
+	content, err := readIfAny(r.file(of.Seat))
 	p := Position{Flushed: record.ReadReceipt(content), Booted: r.Booted.Load()}
 	if p.Flushed == nil && !p.Booted && !r.Machine.HasRun(r.ID) && !slices.Contains(r.Machine.Pending(), r.ID) {
 		return p, errors.New("its own disk is empty")
+	} else if unfit != nil {
+		p.Unfit = unfit.Error()
 	}
 	return p, err
+}
+
+// requireHolder refuses a host that claims a node which has left it, however whole its log is.
+func (r *Referee) requireHolder(q Question) (err error) {
+	c := r.Machine.Current()
+	if q.Packs {
+		c, err = c.BeforeFork(q.Host)
+	}
+	if err != nil {
+		return err
+	}
+	for _, n := range c.Nodes {
+		if n.Host != q.Host && slices.Contains(q.Nodes, n.ID) {
+			return fmt.Errorf("node %d is on host %d", n.ID, n.Host)
+		}
+	}
+	return nil
 }

@@ -26,7 +26,7 @@ func TestAnEmptyDiskVouchesForNobodyUntilItsLossIsAccepted(t *testing.T) {
 	referee := newReferee(t)
 	for _, booted := range []bool{false, true} {
 		referee.Booted.Store(booted)
-		if _, err := referee.Position(t.Context(), Seat{Host: 1}); (err == nil) != booted {
+		if _, err := referee.Position(t.Context(), Question{Seat: Seat{Host: 1}}); (err == nil) != booted {
 			t.Errorf("booted: %v, and the error is %v", booted, err)
 		}
 	}
@@ -51,7 +51,7 @@ func TestOnlyAHostsLatestStreamIsHeardAndOnlyWhileItIsAllowed(t *testing.T) {
 	tell := func(stream net.Conn, position, kept int64) {
 		t.Helper()
 		refusal := send(stream, &record.Receipt{Place: record.Place{Position: position}})
-		got, err := referee.Position(t.Context(), seat)
+		got, err := referee.Position(t.Context(), Question{Seat: seat})
 		if err != nil || got.Flushed.Place.Position != kept || (refusal == nil) != (position == kept) {
 			t.Fatalf("telling %d gave %v, and the referee has %v (%v)", position, refusal, got.Flushed, err)
 		}

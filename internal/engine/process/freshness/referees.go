@@ -25,7 +25,7 @@ func panels(c *deploy.Cluster, host int) [][]int {
 	if c.Hosts[host].Machine == "" || isTransient(c.Hosts[host]) {
 		return nil
 	} else if c.Replicas == 1 {
-		return [][]int{neighbours(c, host)}
+		return slices.Collect(slices.Chunk(neighbours(c, host), 1)) // any one may be alone in having heard it
 	}
 	return groupPanels(c, host)
 }
@@ -45,21 +45,24 @@ func groupPanels(c *deploy.Cluster, host int) (all [][]int) {
 	return all
 }
 
-// neighbours puts the machines in a ring, and pairs each host with one of the next machine.
+// neighbours puts the machines in a ring, and pairs each host with one of the next machine, and one of that before.
 // Only a machine's last host waits for one of a higher rank, so programs that each start their hosts in order do not deadlock.
 func neighbours(c *deploy.Cluster, host int) (paired []int) {
 	ring := c.Machines()
 	for i, name := range ring {
-		next := c.HostsOf(ring[(i+1)%len(ring)])
-		for rank, a := range c.HostsOf(name) {
-			if b := next[min(rank, len(next)-1)]; a == host && b != host {
-				paired = append(paired, b)
-			} else if b == host && a != host {
-				paired = append(paired, a)
+		for _, step := range []int{1, len(ring) - 1} {
+			next := c.HostsOf(ring[(i+step)%len(ring)])
+			for rank, a := range c.HostsOf(name) {
+				if b := next[min(rank, len(next)-1)]; a == host && b != host {
+					paired = append(paired, b)
+				} else if b == host && a != host {
+					paired = append(paired, a)
+				}
 			}
 		}
 	}
-	return paired
+	slices.Sort(paired)
+	return slices.Compact(paired)
 }
 
 func (h Host) referees() []int {
@@ -73,10 +76,23 @@ func (h Host) HasRefereesOf(other *deploy.Cluster) bool {
 	return slices.Equal(h.referees(), Host{machine.Machine{Cluster: other}, h.ID}.referees())
 }
 
+// hasChanged reports whether a machine has ever joined, or a node moved.
+func hasChanged(c *deploy.Cluster) bool { return len(c.ShareRows) > 0 }
+
+func nodesOn(c *deploy.Cluster, host int) (ids []int) {
+	for _, n := range c.NodesOn(host) {
+		ids = append(ids, n.ID)
+	}
+	return ids
+}
+
+// noDiskGoesBack reports whether the cluster's settings promise that.
+func (h Host) noDiskGoesBack() bool { return h.Machine.OldDisks == "0" }
+
 // requireRefereeOf refuses to speak for a host that has stopped telling this one, since nodes have moved.
 // Whoever asks all the same has an old cluster file, and perhaps a disk as old.
 func (h Host) requireRefereeOf(asker int) error {
-	if len(h.Machine.Current().ShareRows) == 0 { // no machine has ever joined, and no node moved
+	if !hasChanged(h.Machine.Current()) {
 		return nil
 	}
 	now, err := h.Machine.Current().BeforeFork(asker)
@@ -128,17 +144,17 @@ func seating(c *deploy.Cluster, host int) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, seats)))
 }
 
-// gather asks the referees that are not in answers yet, adds theirs, and gives the errors of the others.
-func gather[Answer any](ctx context.Context, h Host, path string, answers map[int]Answer) (silent map[int]error, err error) {
+// gather asks those of some hosts that are not in answers yet, adds theirs, and gives the errors of the others.
+func gather[Answer any](ctx context.Context, h Host, hosts []int, path string, question any, answers map[int]Answer) (silent map[int]error, err error) {
 	client, err := admin.NewClient(h.Machine.Current()) // a referee may have moved meanwhile
 	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
-	unheard := slices.DeleteFunc(h.referees(), func(id int) bool { _, has := answers[id]; return has })
+	unheard := slices.DeleteFunc(slices.Clone(hosts), func(id int) bool { _, has := answers[id]; return has })
 	return admin.Each(unheard, func(referee int) error {
 		var answer Answer
-		err := call(ctx, client, referee, path, h.seat(), &answer)
+		err := call(ctx, client, referee, path, question, &answer)
 		if err != nil && !isOfEarlierRelease(err) {
 			return err
 		}

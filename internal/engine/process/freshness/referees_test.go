@@ -45,11 +45,11 @@ func TestWhichAnswersAreEnough(t *testing.T) {
 		"wwww": true, "bbbd": true, "bbdd": false, "bbwd": false,
 	} {
 		var panel []int
-		answers := map[int]Position{}
+		answers := map[int]testimony{}
 		for id, state := range referees {
 			panel = append(panel, id)
 			if state != 'd' {
-				answers[id] = Position{Booted: state == 'b'}
+				answers[id] = testimony{booted: state == 'b'}
 			}
 		}
 		if isEnough(panel, answers) != want {

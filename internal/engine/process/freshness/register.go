@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,22 +97,29 @@ type Extract struct {
 	HasEnded bool `json:"ended"`
 	// Seating is that of the asker's groups, in the referee's cluster file.
 	Seating string `json:"seating"`
+	// Idle is the referee's Registry.Idle.
+	Idle []int `json:"idle,omitempty"`
 }
 
 // Registry is a host's part in the rule for seals, for itself and as a referee. Any goroutine may use it.
 type Registry struct {
 	Host
+	// Idle gives the groups that the host holds a node of, and does not serve. It is to be set before the host answers anybody.
+	Idle func() []int
+
 	process uint64 // also the id of its start, if that needs one
-	mayLink atomic.Bool
-	lives   *Lives
+	// The status reads these three, and must not wait for a flush.
+	mayLink, hasWaiver atomic.Bool
+	missing            atomic.Value // a string: what the running round of questions lacks
+	lives              *Lives
 
 	mu sync.Mutex
 	register
-	seal       *seal // the one on its disk, which then has the register
-	isWaiting  bool  // for that seal to count; the register is then nowhere else
+	seal       *seal  // the one on its disk, which then has the register
+	isWaiting  bool   // for that seal to count; the register is then nowhere else
+	saved      []byte // the register as it was last stored
 	isStopping bool
 	told       map[int]Extract // the referees that have heard of this start
-	missing    string          // what the running round of questions lacks
 	forgo      context.CancelFunc
 }
 
@@ -144,7 +152,7 @@ func (h Host) registerFile() string { return h.inMemory(".register") }
 // Registry opens the host's. It must come before any boot, and before the host answers anybody.
 // The seal is used only if mayUseSeal is set.
 func (h Host) Registry(lives *Lives, mayUseSeal bool) (*Registry, error) {
-	r := &Registry{Host: h, process: random(), lives: lives, register: newRegister(), told: map[int]Extract{}}
+	r := &Registry{Host: h, Idle: func() []int { return h.Machine.GroupsOn(h.ID) }, process: random(), lives: lives, register: newRegister(), told: map[int]Extract{}}
 	kept, err := readIfAny(h.registerFile())
 	if err == nil && kept != nil {
 		err = json.Unmarshal(kept, &r.register)
@@ -177,16 +185,20 @@ func (r *Registry) save() error {
 			return err
 		}
 	}
+	text, _ := json.Marshal(r.register) // its types cannot fail
 	if r.isWaiting {
+		r.saved = text
 		return nil
 	}
-	text, _ := json.Marshal(r.register) // its types cannot fail
 	draft := r.registerFile() + ".draft"
-	if err := os.WriteFile(draft, text, 0o600); err != nil {
+	if err := r.Machine.PrepareWitnesses(); err != nil { // a logout may have taken their folder
+		return err
+	} else if err := os.WriteFile(draft, text, 0o600); err != nil {
 		return err
 	} else if err := os.Rename(draft, r.registerFile()); err != nil {
 		return err
 	}
+	r.saved = text
 	r.decideLinks()
 	return nil
 }
@@ -194,6 +206,7 @@ func (r *Registry) save() error {
 // decideLinks must be called with the mutex held. Even with a waiver, so many referees must know of the start that no old seal
 // counts unless one of them goes back too. A group cannot serve with fewer anyway.
 func (r *Registry) decideLinks() {
+	r.hasWaiver.Store(r.IsWaived)
 	r.mayLink.Store(r.IsRegistered || r.IsWaived && r.blocksQuorum(r.told))
 }
 
@@ -206,8 +219,11 @@ func (r *Registry) Answer(_ context.Context, n Notice) (Extract, error) {
 	defer r.mu.Unlock()
 	r.Peers[n.Host] = n.peer
 	r.add(n.Host, n.Add)
-	err := r.save()
-	e := Extract{peer{r.register.ID, r.isStopping}, r.process, map[int]starts{}, r.lives.Ended(n.Host)[n.Life], seating(r.Machine.Current(), n.Host)}
+	var err error
+	if text, _ := json.Marshal(r.register); !bytes.Equal(text, r.saved) { // a host that waits asks again and again
+		err = r.save()
+	}
+	e := Extract{peer{r.register.ID, r.isStopping}, r.process, map[int]starts{}, r.lives.Ended(n.Host)[n.Life], seating(r.Machine.Current(), n.Host), r.Idle()}
 	for host, known := range r.Starts {
 		e.Starts[host] = maps.Clone(known)
 	}
@@ -226,17 +242,12 @@ func (r *Registry) Waive() error {
 }
 
 // HasWaiver reports whether Waive has been called, and the start is still not registered.
-func (r *Registry) HasWaiver() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.IsWaived
-}
+func (r *Registry) HasWaiver() bool { return r.hasWaiver.Load() }
 
 // Missing names the referees of which Register needs more, or is empty.
 func (r *Registry) Missing() string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.missing
+	missing, _ := r.missing.Load().(string)
+	return missing
 }
 
 // Register returns once the host's start is registered.
@@ -247,7 +258,8 @@ func (r *Registry) Register(ctx context.Context) error {
 	if isRegistered {
 		return nil
 	}
-	if _, err := r.announce(ctx); err != nil {
+	ask := func(ctx context.Context, add starts) (map[int]Extract, error) { return r.round(ctx, add, r.isQuorum) }
+	if _, err := r.announce(ctx, ask, func(_, steady map[int]Extract) bool { return r.isQuorum(steady) }); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -258,7 +270,9 @@ func (r *Registry) Register(ctx context.Context) error {
 
 // announce tells the referees of this start, and gives answers that all held at one moment: each is from a
 // process that had answered in an earlier round. Referees that go back one after the other thus count as at once.
-func (r *Registry) announce(ctx context.Context) (map[int]Extract, error) {
+// It asks until such steady answers suffice in place of all.
+func (r *Registry) announce(ctx context.Context, ask func(context.Context, starts) (map[int]Extract, error),
+	suffice func(all, steady map[int]Extract) bool) (map[int]Extract, error) {
 	r.mu.Lock()
 	r.add(r.Host.ID, starts{r.process: true})
 	err := r.save()
@@ -268,7 +282,7 @@ func (r *Registry) announce(ctx context.Context) (map[int]Extract, error) {
 	}
 	earlier := map[int]Extract{}
 	for {
-		answers, err := r.round(ctx, starts{r.process: true}, r.isQuorum)
+		answers, err := ask(ctx, starts{r.process: true})
 		if err != nil {
 			return nil, err
 		}
@@ -277,7 +291,7 @@ func (r *Registry) announce(ctx context.Context) (map[int]Extract, error) {
 			before, has := earlier[referee]
 			return !has || before.Process != e.Process
 		})
-		if r.isQuorum(steady) {
+		if suffice(answers, steady) {
 			return steady, nil
 		}
 		maps.Copy(earlier, answers)

@@ -105,9 +105,7 @@ func (r *Registry) noteMissing(hosts []int) {
 	for _, id := range hosts {
 		names = append(names, cmp.Or(r.Machine.Hosts[id].Machine, fmt.Sprint("host ", id)))
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.missing = strings.Join(slices.Compact(names), ", ")
+	r.missing.Store(strings.Join(slices.Compact(names), ", "))
 }
 
 // isQuorum reports whether enough of each group's referees have answered.
@@ -118,13 +116,4 @@ func (r *Registry) isQuorum(answers map[int]Extract) bool {
 // blocksQuorum reports whether no quorum is left without some referees.
 func (r *Registry) blocksQuorum(answers map[int]Extract) bool {
 	return slices.ContainsFunc(groupPanels(r.Machine.Current(), r.Host.ID), func(panel []int) bool { return len(panel)-countIn(panel, answers) < quorum(panel) })
-}
-
-func countIn(panel []int, answers map[int]Extract) (count int) {
-	for _, referee := range panel {
-		if _, has := answers[referee]; has {
-			count++
-		}
-	}
-	return count
 }

@@ -2,14 +2,12 @@ package freshness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -69,14 +67,7 @@ func (r *Registry) writeSeal() error {
 	return deploy.WriteFile(r.sealFile(), append(sum[:], text...), 0o600)
 }
 
-func (h Host) removeSeal() error {
-	if err := os.Remove(h.sealFile()); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return deploy.SyncDir(filepath.Dir(h.sealFile()))
-}
+func (h Host) removeSeal() error { return removeDurably(h.sealFile()) }
 
 // dropSeal gives the seal up. A register that came from it may be an old copy, and so becomes a new one.
 func (r *Registry) dropSeal() {
@@ -117,10 +108,13 @@ func (r *Registry) Spend(ctx context.Context) (witness []byte, err error) {
 	}
 	r.mu.Unlock()
 	// A start that reaches too few referees would use the seal up in vain, so they are first only counted.
-	answers, err := r.round(ctx, nil, r.isQuorum)
+	answers, err := r.canvass(ctx, nil)
 	if err == nil {
-		answers, err = r.announce(ctx)
+		answers, err = r.announce(ctx, r.canvass, func(all, steady map[int]Extract) bool {
+			return r.isQuorum(steady) && r.weigh(steady).verdict() == r.weigh(all).verdict()
+		})
 	}
+	counts := r.weigh(answers).verdict() == intact
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.isWaiting {
@@ -128,9 +122,7 @@ func (r *Registry) Spend(ctx context.Context) (witness []byte, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	vouching := maps.Clone(answers)
-	maps.DeleteFunc(vouching, func(referee int, e Extract) bool { return !r.vouches(referee, e) })
-	if r.isQuorum(vouching) {
+	if counts {
 		witness, r.isWaiting = r.seal.Witness, false
 	}
 	// This disk may have gone back while it waited, and have lost starts that it heard of meanwhile.
@@ -144,15 +136,55 @@ func (r *Registry) Spend(ctx context.Context) (witness []byte, err error) {
 	return witness, errors.Join(r.removeSeal(), r.save())
 }
 
+// canvass gives the referees a Notice until a quorum has answered, and the others can make no difference to the seal or to the groups.
+// If the groups need no such quorum, it forgoes the seal. It gives the silent a moment either way.
+func (r *Registry) canvass(ctx context.Context, add starts) (map[int]Extract, error) {
+	for patience := glance; ; patience = min(2*patience, callTimeout) {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		answers, err := r.round(asking, add, func(answers map[int]Extract) bool { return r.weigh(answers).verdict() != undecided })
+		cancel()
+		switch e := r.weigh(answers); {
+		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
+			return answers, err
+		case e.isNeedless() && e.isQuorum():
+			return answers, nil
+		case e.isNeedless():
+			_, err := r.Forgo(ctx, true)
+			return nil, cmp.Or(err, context.Canceled)
+		}
+	}
+}
+
+func (r *Registry) weigh(answers map[int]Extract) sealEvidence {
+	c := r.Machine.Current()
+	e := sealEvidence{panels: groupPanels(c, r.Host.ID), said: map[int]ballot{}}
+	for _, n := range c.NodesOn(r.Host.ID) {
+		e.groups = append(e.groups, n.Group)
+	}
+	if old, isSet := r.Machine.OldDisks.Value(); isSet {
+		e.spared = max((c.Replicas-1)/2-int(old), 0)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for referee, answer := range answers {
+		e.said[referee] = ballot{vouches: r.seal != nil && r.vouches(referee, answer), refutes: r.seal != nil && r.refutes(answer), idle: answer.Idle}
+	}
+	return e
+}
+
 // vouches reports whether a referee has forgotten nothing since the seal was made, and knows of no start since then but this one.
 // It does not if it would have refused the link of the life that made the seal, or if the host has had other referees since, which may know more.
 func (r *Registry) vouches(referee int, e Extract) bool {
+	return !r.refutes(e) && e.Register != 0 && e.Register == r.seal.Referees[referee].Register && e.Seating == r.seal.Seating
+}
+
+func (r *Registry) refutes(e Extract) bool {
 	for start := range e.Starts[r.Host.ID] {
 		if start != r.process && !r.seal.Earlier[start] {
-			return false
+			return true
 		}
 	}
-	return e.Register != 0 && e.Register == r.seal.Referees[referee].Register && !e.HasEnded && e.Seating == r.seal.Seating
+	return e.HasEnded
 }
 
 // Seal follows a clean stop. It leaves a seal with the witness, if one is of use.

@@ -1,12 +1,15 @@
 package freshness
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 )
@@ -68,6 +71,55 @@ func TestNoRefereeVouchesAfterAChangeOfSeatsOrForAnEndedLife(t *testing.T) {
 		e, err := referee.Answer(t.Context(), Notice{Host: 0, Life: r.seal.Life})
 		if err != nil || r.vouches(1, e) != (name == "nothing") {
 			t.Errorf("after %s, it vouches: %v (%v)", name, r.vouches(1, e), err)
+		}
+	}
+}
+
+func TestARefereeAnswersAfterItsMemoryHasBeenEmptied(t *testing.T) {
+	c := groupOfFive(t)
+	r := openRegistry(t, c, 0)
+	if err := os.RemoveAll(c.WitnessDir()); err != nil {
+		t.Fatal(err)
+	} else if _, err := r.Answer(t.Context(), Notice{Host: 1, Add: starts{5: true}}); err != nil {
+		t.Fatal(err)
+	} else if !openRegistry(t, c, 0).Starts[1][5] {
+		t.Error("a restart forgot the start")
+	}
+}
+
+func TestARepeatedNoticeIsNotStoredAgainAndTheStatusWaitsForNone(t *testing.T) {
+	r := openRegistry(t, groupOfFive(t), 0)
+	for _, isNews := range []bool{true, false} {
+		_ = os.Remove(r.registerFile()) // the check below would fail
+		_, err := r.Answer(t.Context(), Notice{Host: 1, Add: starts{5: true}})
+		if _, missing := os.Stat(r.registerFile()); err != nil || (missing == nil) != isNews {
+			t.Errorf("news: %v; errors: %v, %v", isNews, err, missing)
+		}
+	}
+	r.mu.Lock() // as during a flush
+	defer r.mu.Unlock()
+	if r.MayLink() || r.HasWaiver() || r.Missing() != "" {
+		t.Error("it has begun to register")
+	}
+}
+
+func TestAKillAfterASealHasCountedKeepsTheWitnessArmed(t *testing.T) {
+	h := Host{machine.Machine{Cluster: groupOfFive(t)}, 0}
+	witness := make([]byte, record.WitnessSize(1))
+	err := errors.Join(os.MkdirAll(filepath.Join(h.Machine.DataDir(0), record.SegmentName(1)), 0o700), h.noteWithData(".lives", "first"), h.NoteWitness(witness))
+	(&record.Witness{Log: 1, Armed: []byte{1}}).Store(witness, 0)
+	if err := errors.Join(err, h.Vouched(), h.NoteWitness(witness)); err != nil || !record.ReadWitness(witness).IsArmed(0) {
+		t.Error("the next start disarmed it", err)
+	}
+}
+
+func TestNoRefereeVouchesForAHostThatClaimsAnothersNode(t *testing.T) {
+	c := groupOfFive(t)
+	r := &Referee{Host: Host{machine.Machine{Cluster: c}, 0}}
+	r.Booted.Store(true)
+	for _, holder := range []int{1, 2} {
+		if p, err := r.Position(t.Context(), Question{Seat: Seat{Host: 1}, Nodes: nodesOn(c, holder)}); err != nil || (p.Unfit == "") != (holder == 1) {
+			t.Errorf("for the nodes of host %d, it answers %+v (%v)", holder, p, err)
 		}
 	}
 }

@@ -20,7 +20,7 @@ const repeatEvery = 5 * time.Second
 
 // Tell keeps the referees up to date with the host's receipt, whose changes written announces. When ctx ends, it gives them a moment to take the last.
 // It must follow the boot, since a disk that has not been accepted would overwrite the evidence against it.
-func (h Host) Tell(ctx context.Context, written <-chan struct{}) {
+func (h Host) Tell(ctx context.Context, written <-chan struct{}, hearing *Hearing) {
 	referees := h.referees()
 	if len(referees) == 0 {
 		return
@@ -33,9 +33,9 @@ func (h Host) Tell(ctx context.Context, written <-chan struct{}) {
 	for _, referee := range referees {
 		c := make(chan struct{}, 1)
 		news = append(news, c)
-		all.Go(func() { (&teller{Host: h, referee: referee, flushed: &flushed}).run(calls, c) })
+		all.Go(func() { (&teller{Host: h, referee: referee, flushed: &flushed, hearing: hearing}).run(calls, c) })
 	}
-	for {
+	for isAwaited := h.awaitsHearing(); ; {
 		isLast := ctx.Err() != nil
 		content, _ := os.ReadFile(h.Machine.Receipt(h.ID)) // the next round tries again
 		if receipt := record.ReadReceipt(content); receipt != nil {
@@ -47,7 +47,9 @@ func (h Host) Tell(ctx context.Context, written <-chan struct{}) {
 		if isLast {
 			break
 		}
-		_ = machine.Sleep(ctx, tellEvery) // the select sees the end
+		if !isAwaited {
+			_ = machine.Sleep(ctx, tellEvery) // the select sees the end
+		}
 		select {
 		case <-written:
 		case <-time.After(repeatEvery):
@@ -66,6 +68,7 @@ type teller struct {
 	Host
 	referee int
 	flushed *atomic.Pointer[record.Receipt]
+	hearing *Hearing
 
 	stream net.Conn // nil if none is open
 	hangUp context.CancelFunc
@@ -74,35 +77,54 @@ type teller struct {
 // run tells the referee of any news, and tries again while that fails, until the channel is closed.
 func (t *teller) run(ctx context.Context, news <-chan struct{}) {
 	var retry <-chan time.Time
-	for {
+	for isDeaf := false; ; {
 		select {
 		case <-retry:
+			retry = nil
 		case _, isOpen := <-news:
+			if !isOpen && retry != nil {
+				_ = t.tell(ctx, t.flushed.Load()) // there is no later try
+			}
 			if !isOpen {
 				return
 			}
 		}
-		retry = nil
-		if t.stream != nil && t.tell(ctx) == nil {
-			continue
+		flushed := t.flushed.Load()
+		if retry == nil {
+			wasOpen := t.stream != nil
+			err := t.tell(ctx, flushed)
+			if err != nil && wasOpen { // the referee may only have restarted
+				err = t.tell(ctx, flushed)
+			}
+			if isDeaf = isOfEarlierRelease(err); isDeaf {
+				retry = time.After(flushEvery)
+			} else if err != nil {
+				retry = time.After(tellEvery)
+			} else {
+				t.hearing.noted.Do(func() { _ = t.noteHeard() }) // the next start tries again
+			}
 		}
-		// A stream that has failed is replaced at once, since the referee may only have restarted.
-		if err := t.tell(ctx); isOfEarlierRelease(err) {
-			retry = time.After(flushEvery)
-		} else if err != nil {
-			retry = time.After(tellEvery)
+		if retry == nil || isDeaf { // an upgrade from a release that keeps no positions must not stop the host
+			t.hearing.note(flushed.Place.Position)
 		}
 	}
 }
 
+func (h Host) noteHeard() error {
+	if _, missing := os.Stat(h.withData(heardNote)); missing == nil {
+		return nil
+	}
+	return h.noteWithData(heardNote, "")
+}
+
 // tell opens a stream if there is none, and closes one that fails.
-func (t *teller) tell(ctx context.Context) (err error) {
+func (t *teller) tell(ctx context.Context, flushed *record.Receipt) (err error) {
 	if t.stream == nil {
 		ctx, t.hangUp = context.WithCancel(ctx)
 		t.stream, err = t.dial(ctx)
 	}
 	if err == nil {
-		err = send(t.stream, t.flushed.Load())
+		err = send(t.stream, flushed)
 	}
 	if err != nil {
 		t.hangUp()
@@ -123,6 +145,11 @@ func send(stream net.Conn, flushed *record.Receipt) error {
 }
 
 func (t *teller) dial(ctx context.Context) (net.Conn, error) {
+	if c := t.hearing.Comparison; c != nil {
+		if err := c.askLate(ctx, t.referee, t.hearing.Object); err != nil {
+			return nil, err
+		}
+	}
 	client, err := admin.NewClient(t.Machine.Current()) // the referee may have moved
 	if err != nil {
 		return nil, err

@@ -91,17 +91,6 @@ func (m Machine) PrepareWitnesses() error {
 	return nil
 }
 
-// Consent is the file that lets a host start once although it has lost data that its design counts on.
-func (m Machine) Consent(host int) string { return m.Witness(host) + ".revive" }
-
-// AcceptLoss writes the host's Consent.
-func (m Machine) AcceptLoss(host int) error {
-	if err := m.PrepareWitnesses(); err != nil {
-		return err
-	}
-	return os.WriteFile(m.Consent(host), nil, 0o600)
-}
-
 // Process is a host or a checker that this process started.
 type Process struct {
 	*os.Process

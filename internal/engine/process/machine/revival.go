@@ -36,8 +36,9 @@ func (m Machine) awaitForgotten(ctx context.Context, host int, log *slog.Logger)
 		if err == nil {
 			break
 		} else if !said {
+			file, _ := m.ConsentToRevival(host)
 			log.Error("not starting a host whose design keeps nothing on disk; stop the other machines too, or create the file if the design allows that",
-				"host", host, "reason", err, "file", m.Consent(host))
+				"host", host, "reason", err, "file", file)
 		}
 		if Sleep(ctx, revivalEvery) != nil {
 			break
@@ -46,9 +47,14 @@ func (m Machine) awaitForgotten(ctx context.Context, host int, log *slog.Logger)
 	return ctx.Err() == nil
 }
 
-// RequireForgotten names a peer that remembers a Forgetful host, or may. A Ticket or a Consent makes it pass.
+// ConsentToRevival is ConsentToStart for the error of RequireForgotten.
+func (m Machine) ConsentToRevival(host int) (file string, isGiven bool) {
+	return m.ConsentToStart(host, "revival")
+}
+
+// RequireForgotten names a peer that remembers a Forgetful host, or may. A Ticket or a consent makes it pass.
 func (m Machine) RequireForgotten(ctx context.Context, host int) error {
-	if !m.Forgetful(host) || exists(m.Ticket(host)) || exists(m.Consent(host)) {
+	if _, isGiven := m.ConsentToRevival(host); !m.Forgetful(host) || exists(m.Ticket(host)) || isGiven || m.IsLossAccepted(host) {
 		return nil
 	}
 	m, err := Open(m.Dir) // a peer may have moved

@@ -1,0 +1,156 @@
+package cluster
+
+import (
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"instep/gateway/jsonport"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/selftest/known"
+)
+
+var namedFile = regexp.MustCompile(`the file (\S+\w)`)
+
+// awaitConsentFile waits until the purse's host gives a reason, and gives the file that would overrule it.
+func (p purse) awaitConsentFile(reason string) (problem string) {
+	p.t.Helper()
+	eventually(p.t, "the host said that "+reason, func() bool {
+		problem = p.Status(p.t.Context()).Nodes[p.node].Problem
+		return strings.Contains(problem, reason)
+	})
+	return namedFile.FindStringSubmatch(problem)[1]
+}
+
+func TestAConsentOverrulesOnlyTheRefusalThatNamedIt(t *testing.T) {
+	p := stoppedPurse(t)
+	aside := filepath.Join(p.Dir, "unmounted")
+	refusal := func() (file string) {
+		must(p.Down(t.Context()))
+		noError(t, os.Rename(p.DataDir(0), aside))
+		_, err := Up(t.Context(), Options{Dir: p.Dir})
+		if err == nil {
+			t.Fatal("it started on an empty disk")
+		}
+		return namedFile.FindStringSubmatch(err.Error())[1]
+	}
+	late := refusal()
+	succeed(t, os.RemoveAll(p.DataDir(0)), os.Rename(aside, p.DataDir(0)))
+	must(Up(t.Context(), Options{Dir: p.Dir}))
+	succeed(t, os.WriteFile(late, nil, 0o600), os.WriteFile(p.Consent(0), nil, 0o600))
+	noError(t, os.WriteFile(refusal(), nil, 0o600))
+	p.payOnce("<<1, {0, 1}, FALSE, 1>>")
+}
+
+func TestALoneNodeConfirmsOnlyWhatARefereeHasHeardOf(t *testing.T) {
+	p, machines := purses(t, purseDesign(t, ""), func(*Folder) {})
+	client := jsonport.NewClient(must(net.Dial("tcp", p[0].Nodes[0].Client)), p[0].Password)
+	defer func() { _ = client.Close() }()
+	for _, release := range []func(file string){
+		func(string) { supervise(machines[1], "m1") },
+		func(file string) { noError(t, os.WriteFile(file, nil, 0o600)) },
+	} {
+		must(machines[1].Down(t.Context()))
+		replied := make(chan error, 1)
+		go func() { replied <- client.Call(1, new(string)) }()
+		file := p[0].awaitConsentFile("confirms nothing")
+		if len(replied) > 0 {
+			t.Fatal("it has replied", <-replied)
+		}
+		release(file)
+		noError(t, <-replied)
+		p[0].awaitUp()
+	}
+}
+
+func TestANodeOfTwoConfirmsOnlyWhatARefereeHasHeardOf(t *testing.T) {
+	t.Parallel()
+	f, machines := onMachines(t, purseDesign(t, "", "Ports({1})", "Ports({1, 2})", "Machine = 1", `Machine \in {1, 2}`), 2, 1, func(*Folder) {})
+	must(machines[1].Down(t.Context()))
+	client := jsonport.NewClient(must(net.Dial("tcp", f.Nodes[0].Client)), f.Password)
+	defer func() { _ = client.Close() }()
+	replied := make(chan error, 1)
+	go func() { replied <- client.Call(1, new(string)) }()
+	eventually(t, "it replied, or waited", func() bool { return len(replied) > 0 || f.Status(t.Context()).Nodes[0].Role == "unvouched" })
+	var wrong error
+	if len(replied) > 0 {
+		noError(t, <-replied)
+		wrong = errors.New("it confirmed a payment that no other machine knows of")
+	}
+	known.Issue(t, "an-old-disk-loses-all-of-a-partition-unnoticed", wrong)
+}
+
+func TestNoHostWaitsForARefereeIfNoDiskGoesBack(t *testing.T) {
+	p, machines := purses(t, purseDesign(t, ""), func(f *Folder) {
+		f.OldDisks = "0"
+		noError(t, f.Save())
+	})
+	cutPower(t, machines[0], 0)
+	cutPower(t, machines[1], 1)
+	supervise(machines[0], "m0")
+	p[0].awaitUp()
+	p[0].pay(1, "<<1, {0, 1}, FALSE, 1>>")
+}
+
+func TestALoneNodeDoesNotServeOnAComputerThatItHasLeft(t *testing.T) {
+	p, machines := purses(t, purseDesign(t, ""), func(*Folder) {})
+	first, memory := machines[0], map[string][]byte{}
+	must(first.Down(t.Context()))
+	for _, name := range must(filepath.Glob(first.Witness(0) + "*")) {
+		memory[name] = must(os.ReadFile(name))
+	}
+	disk := t.TempDir()
+	noError(t, os.CopyFS(disk, os.DirFS(first.DataDir(0))))
+	cutPower(t, first, 0)
+	supervise(first, "m0")
+	p[0].awaitUp()
+	p[0].pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	cutPower(t, first, 0)
+
+	succeed(t, os.RemoveAll(first.DataDir(0)), os.CopyFS(first.DataDir(0), os.DirFS(disk)), os.Remove(first.Receipt(0)))
+	for name, content := range memory {
+		noError(t, os.WriteFile(name, content, 0o600))
+	}
+	supervise(first, "m0")
+	p[0].awaitUnvouched("its disk has gone back")
+}
+
+// threeSealed is a store of five that holds the key k. Node 4 has lost power, and the others have stopped and rebooted. Three are back.
+func threeSealed(t *testing.T, oldDisks deploy.Count) *Folder {
+	t.Parallel()
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 5})
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	awaitLevel(t, f)
+	kill(t, f, 4)
+	must(f.Down(t.Context()))
+	f.OldDisks = oldDisks
+	succeed(t, f.Save(), os.RemoveAll(f.WitnessDir()), f.Start(0), f.Start(1), f.Start(2))
+	return f
+}
+
+func TestNeitherARefusedTrustNorAFlappingHostCostsTheSeals(t *testing.T) {
+	f := threeSealed(t, "")
+	eventually(t, "three were sealed", func() bool { return len(f.Status(t.Context()).sealedBeside([]int{0})) == 3 })
+	if err := f.Trust(t.Context(), []int{0}, TrustOptions{}); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+		t.Fatalf("trust gave %v", err)
+	} else if n := f.Status(t.Context()).Nodes[0]; n.Up() {
+		t.Fatalf("the node is %s, and not %s", n.Role, admin.Sealed)
+	}
+	noError(t, f.Start(4))
+	eventually(t, "the failed host had met the three", func() bool { n := f.Status(t.Context()).Nodes[4]; return n.Unsure && n.Problem == "" })
+	kill(t, f, 4)
+	noError(t, f.Start(3))
+	eventually(t, "four served", func() bool { return f.Status(t.Context()).Serving == 1 })
+	expect(t, connect(t, f), "get k", "acknowledged")
+}
+
+func TestAMajorityThatStoppedCleanlyServesIfNoDiskGoesBack(t *testing.T) {
+	f := threeSealed(t, "0")
+	eventually(t, "three served", func() bool { return f.Status(t.Context()).Serving == 1 })
+	expect(t, connect(t, f), "get k", "acknowledged")
+}
