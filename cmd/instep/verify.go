@@ -117,7 +117,9 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	isOneMachine := c.cluster.Local()
 	opts.Guest = !c.cluster.NoCheck && (isChecked || !isOneMachine)
 	if c.Follow && isOneMachine && !opts.Guest {
-		opts.Report = func(sofar *verify.Result) { c.release(out, sofar.Pins) }
+		opts.Report = func(sofar *verify.Result) {
+			c.release(out, (&verdict.Findings{Pins: sofar.Pins, Held: sofar.Held}).Needed())
+		}
 	}
 	if opts.Foreign {
 		opts.Built, _ = verify.Open(c.built(), c.cluster.Replicas, c.Lib...) // it only adds to a report

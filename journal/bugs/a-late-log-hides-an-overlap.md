@@ -18,6 +18,6 @@ If those are too late, the invariant is listed as sampled. It does not go back f
 
 **Cost.** One more loading of the checkpoints after such a stall. Its time on a large state was not measured.
 
-**What remains.** A checker that samples can miss a long violation that needs the state of a host which it could not reach then.
+**What remained.** A checker that sampled could miss a long violation that needs the state of a host which it could not reach then. [A later fix](a-sampling-checker-passes-five-seconds-of-split-brain.md) replaced this one.
 
 **Tests.** Both in `late_test.go`, which gave `pass` at every step before.

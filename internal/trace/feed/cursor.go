@@ -30,6 +30,7 @@ type cursor struct {
 	skips     bool       // until a part has been entered
 	marked    uint64     // the clock of the marks
 	floor     mirror.Pin // of the marks, or of that skip
+	held      Place      // of the marks
 	awaited   bool       // cuts wait for the host even while it is stalled
 	handovers Handovers
 
@@ -84,6 +85,7 @@ func newCursor(recording *Recording, id int, opts *ReadOptions) *cursor {
 	c.checked = prior.Places
 	c.marked = prior.Places.Last().Clock
 	c.floor = prior.Floor
+	c.held = prior.Held
 	c.ending = ending{clock: c.marked, wasLive: prior.WasLive}
 	if prior.WasLive {
 		c.brokeLive = prior.Places.Last()

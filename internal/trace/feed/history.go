@@ -92,4 +92,6 @@ type Bookmark struct {
 	WasLive bool `json:"was_live,omitempty"`
 	// Floor, if set, is the pin from which a check went on after a skip. No follower starts before it.
 	Floor mirror.Pin `json:"floor,omitzero"`
+	// Held, if set, is an earlier place at which a follower starts, if the log is still there.
+	Held Place `json:"held,omitzero"`
 }

@@ -19,9 +19,9 @@ const (
 	manyLogs = 10
 	// nearTime is how far behind the clock a follower may be and still count as having caught up.
 	nearTime = 4 * time.Second
-	// maxSpan is the most that a round spans of the clock, in microseconds, if invariants are evaluated at its end.
+	// MaxSpan is the most that a round spans of the clock, in microseconds, if invariants are evaluated at its end.
 	// So they see every state that lasts longer, however late the logs are read.
-	maxSpan = 250_000
+	MaxSpan = 250_000
 	// maxBacklog is how much of a log an interrupted follower still checks.
 	maxBacklog = 64 << 20
 )
@@ -84,12 +84,12 @@ func (s *Reader) firstPending() uint64 {
 func (s *Reader) roundEnd(cut uint64) uint64 {
 	first := s.firstPending()
 	switch {
-	case !s.isCut || first >= cut || cut-first <= maxSpan:
+	case !s.isCut || first >= cut || cut-first <= MaxSpan:
 		return cut
 	case first == 0:
 		return 0 // a log's first header has no clock, so nothing has been judged after it
 	}
-	return first + maxSpan
+	return first + MaxSpan
 }
 
 func (s *Reader) all(holds func(*cursor) bool) bool {

@@ -79,8 +79,10 @@ func (c *cursor) next() (*Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range parts[:c.firstNeeded(parts)] {
+	for _, p := range parts[:c.firstNeeded(parts, cmp.Or(c.held, c.checked.Last()))] {
 		c.finished[p.Name] = math.MaxInt64
+	}
+	for _, p := range parts[:c.firstNeeded(parts, c.checked.Last())] {
 		c.noteOverlooked(p.listed)
 	}
 	for i, p := range parts {
@@ -115,14 +117,14 @@ func (c *cursor) hasOvertaken(p *Part) bool {
 	return c.Dir != nil && p.refusal == "" && p.reached() < c.replayed.Last().Clock
 }
 
-// firstNeeded is the index of the part at which a follower that has read nothing begins.
-// A fork has the past of the part before it, so that is the first which goes as far as the marks.
-func (c *cursor) firstNeeded(parts []*Part) int {
+// firstNeeded is the index of the part at which a follower that has read nothing begins, to go on from a place.
+// A fork has the past of the part before it, so that is the first which goes as far as the place.
+func (c *cursor) firstNeeded(parts []*Part, from Place) int {
 	if c.part != nil || !c.follows {
 		return 0
 	}
 	for i, p := range parts {
-		if i == len(parts)-1 || !c.skips && p.reached() >= c.checked.Last().Clock {
+		if i == len(parts)-1 || !c.skips && p.reached() >= from.Clock {
 			return i
 		}
 	}
@@ -223,6 +225,9 @@ func (c *cursor) pinFor(p *Part) int64 {
 	pin := int64(0)
 	if c.follows {
 		pin = p.Trusted
+	}
+	if c.held.Branch != 0 {
+		pin = min(pin, History{c.held}.reach(p.Folder))
 	}
 	if c.follows && c.floor.Position > pin && p.hasBranch(c.floor.Branch, 0) {
 		p.Floor = c.floor

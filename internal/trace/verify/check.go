@@ -175,10 +175,14 @@ func (c *Check) begin() error {
 	for id, checked := range c.logs.Hosts() {
 		prior := c.marks.Hosts[id]
 		slots = append(slots, checked)
-		r.hosts = append(r.hosts, &host{
+		h := &host{
 			Host: c.recording.Hosts[id], id: id, prior: prior, follows: o.Follow, replayed: o.Replayed, isOutgrown: prior.isOutgrown(o.Skip),
 			Stretch: feed.Stretch{Bookmark: reading.Marks[id]},
-		})
+		}
+		if prior != nil {
+			h.lateness = lateness{prior.Missed, prior.Holds}
+		}
+		r.hosts = append(r.hosts, h)
 	}
 	parts, err := c.logs.List()
 	if err == nil && !o.Foreign {

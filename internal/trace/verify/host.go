@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/record"
 	"instep/internal/trace/feed"
 )
 
@@ -22,20 +23,22 @@ type host struct {
 	awaitedSince time.Time
 	contests     map[*host]*contest // by reader
 
-	feed.Stretch        // the last, whose batches are valid only in its round
-	before       uint64 // the clock of the last block before it
-	bytes        int64  // that have been replayed, without repeats
-	// missedUntil is the clock up to which the check has gone on in its groups while it was stalled.
-	missedUntil uint64
-	hasEnded    bool // the nodes have been told that nothing more comes, and nothing has
+	feed.Stretch            // the last, whose batches are valid only in its round
+	before       uint64     // the clock of the last block before it
+	bytes        int64      // that have been replayed, without repeats
+	from         feed.Place // where the stretch begins
+	hasEnded     bool       // the nodes have been told that nothing more comes, and nothing has
+	lateness
 }
 
 // begin takes the host's stretch of a round, and gives its nodes' jobs.
 func (h *host) begin(s *feed.Stretch) (jobs []job) {
 	enters := s.Part != h.Part && !s.Part.Continues
 	from := h.At.Position
+	h.from = h.At
 	if enters {
 		from = s.Part.Start
+		h.from = cmp.Or(h.from, feed.Place{Log: s.At.Log, Branch: s.At.Branch, Place: record.Place{Position: from}, Clock: s.At.Clock})
 		for _, n := range h.nodes {
 			n.past = max(n.past, h.At.Clock)
 		}

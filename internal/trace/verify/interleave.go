@@ -171,13 +171,14 @@ func (n *seat) checkStep(written uint64) {
 		case reads&written == 0 && !isMixed:
 		case isOfClauses && !slices.ContainsFunc(n.lapses, func(l lapse) bool { return l.invariant == inv }):
 		case g.interleaving == nil || g.retryAt[inv.text] > 0 || inv.isTooDear():
+			n.noteLate(inv)
 			n.leaveUnjudged(inv, n.isVouched())
 		default:
+			n.noteLate(inv)
 			due = append(due, inv)
 		}
 	}
 	if n.due = due; len(due) > 0 {
-		n.noteLate(due)
 		g.testStep(n.node, due)
 	}
 }

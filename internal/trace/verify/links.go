@@ -231,7 +231,6 @@ type group struct {
 
 	cuts     int64
 	retryAt  map[string]int64 // by invariant: the next cut at which it is evaluated, after it has reached a limit
-	late     []lateStep       // of the round
 	mover    *node            // whose event is the last since a cut was evaluated, or nil
 	lastGood []station        // the nodes at that cut
 	broken   *broken          // where to look for the event that broke an invariant, after a failure

@@ -20,6 +20,9 @@ type mark struct {
 	// Outgrown says that the Floor is that of a SkipBacklog.
 	Outgrown bool       `json:"outgrown,omitempty"`
 	Nodes    []nodeMark `json:"nodes"` // by slot
+	// Missed and Holds are the host's lateness.
+	Missed uint64             `json:"missed,omitempty"`
+	Holds  map[int]feed.Place `json:"holds,omitempty"`
 
 	Log uint64 `json:"log,omitempty"` // only in version 1
 }
@@ -192,6 +195,7 @@ func (r *run) awaitsVersion() (awaits bool) {
 func (h *host) mark(room *transitRoom) *mark {
 	m := &mark{Bookmark: h.Bookmark, Clock: h.Bookmark.Places.Last().Clock, Nodes: make([]nodeMark, len(h.Nodes))}
 	m.Outgrown = h.isOutgrown
+	m.Missed, m.Holds, m.Held = h.missedUntil, h.holds, h.held()
 	if h.prior != nil {
 		m.Clock = max(m.Clock, h.prior.Clock)
 		m.Floor = cmp.Or(m.Floor, h.prior.Floor)

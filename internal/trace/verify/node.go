@@ -57,6 +57,7 @@ type node struct {
 	showings  []showing
 	sightings []sighting
 	lapses    []lapse
+	late      lateSteps
 	// reliesOnMarks says that an invariant was not judged after a step that an earlier check had passed.
 	reliesOnMarks bool
 	// uncompared has the last checkpoints that wait to be compared, and opened the positions of those that need not.

@@ -68,6 +68,8 @@ type Result struct {
 	UnreadAfter map[int]uint64 `json:"-"`
 	// Pins has, by host, the place from which a follower would start again. It is not beyond where that reads.
 	Pins map[int]mirror.Pin `json:"-"`
+	// Held has an earlier place for some hosts, to which it would go back for the steps of one that is silent.
+	Held map[int]mirror.Pin `json:"-"`
 }
 
 // Stop is a step that could not be evaluated. It had no effect, and its node took no more steps until it restarted.

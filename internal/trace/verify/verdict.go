@@ -42,7 +42,7 @@ func (r *run) verdict() *Result {
 	result := &Result{
 		Result: Pass, Gaps: []Gap{}, LostTails: []LostTail{}, Invariants: r.Invariants,
 		Clock: r.clock, Latest: r.latest, Seconds: r.now.Sub(r.began).Seconds(), Pins: map[int]mirror.Pin{},
-		UnreadAfter: map[int]uint64{}, Letters: r.letters(),
+		Held: map[int]mirror.Pin{}, UnreadAfter: map[int]uint64{}, Letters: r.letters(),
 	}
 	for _, h := range r.hosts {
 		r.addHost(result, h)
@@ -128,6 +128,9 @@ func (r *run) addHost(result *Result, h *host) {
 	}
 	if pin := h.pin(r.marks.Hosts[h.id]); pin.Branch != 0 {
 		result.Pins[h.id] = pin
+	}
+	if m := r.marks.Hosts[h.id]; m != nil && m.Held.Branch != 0 && (h.Part == nil || m.Held.Clock <= h.At.Clock) {
+		result.Held[h.id] = m.Held.Pin()
 	}
 	if h.isAwaited {
 		result.Awaited = append(result.Awaited, h.id)

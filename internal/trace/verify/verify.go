@@ -73,7 +73,7 @@ type Options struct {
 	MaxWaiting int
 	Patience   time.Duration
 	// MaxHeld is how many bytes of log the marks may keep from deletion, once cuts have waited for a host for Patience.
-	// Beyond that, those cuts stay a gap even if the host returns.
+	// Beyond that, those cuts stay a gap even if the host returns. It is also how much of each log is held for a silent host's steps.
 	MaxHeld int64
 	// MaxTransit is how many unread messages of each stream the marks hold. 0 picks a number. They hold MaxWaiting
 	// more for a host whose log is behind the others.

@@ -29,8 +29,8 @@ func (d *duty) keep(isTurn bool) (err error) {
 	checking := 0
 	if last, _ := verdict.Load(d.Cluster, d.share.ID); last != nil {
 		checking = last.Rank
-		d.keeper.Pin(last.Pins, last.Until)
-		d.keeper.Release(last.Pins)
+		d.keeper.Pin(last.Needed(), last.Until)
+		d.keeper.Release(last.Needed())
 	}
 	var exposed []int
 	if !d.NoCopy {

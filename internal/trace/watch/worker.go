@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/budget"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/verdict"
 	"instep/internal/trace/feed"
 	"instep/internal/trace/verify"
@@ -88,7 +90,11 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 		Follow: true, Endless: true, Skip: skip, Invariants: design.Settings.Invariants,
 		Report: w.progress, Alert: w.alert, Memory: budget.OfMachine(c, machine), Saver: mirror.NewSaver(mirror.TaskOf(c, share)),
 	}
-	options.MaxHeld = min(c.DiskMiB<<20/8, verify.MaxHeld) // a host gives its pin only half of its budget
+	_, disk, err := kernel.SpaceAt(c.Dir)
+	if err != nil {
+		return err
+	}
+	options.MaxHeld = min(cmp.Or(c.DiskMiB<<20, disk/2)/8, verify.MaxHeld) // a host gives its pin only half of its budget
 	if len(shares) > 1 {
 		options.Groups = w.share.Groups
 	}
@@ -116,7 +122,7 @@ func (w *worker) progress(result *verify.Result) {
 func (w *worker) describe(result *verify.Result) update {
 	u := update{Findings: verdict.Findings{
 		Result: string(result.Result), Events: result.Events + result.CheckedBefore, Sampled: result.Sampled,
-		Gaps: len(result.Gaps), LostTails: len(result.LostTails), Pins: result.Pins, UnreadAfter: result.UnreadAfter,
+		Gaps: len(result.Gaps), LostTails: len(result.LostTails), Pins: result.Pins, Held: result.Held, UnreadAfter: result.UnreadAfter,
 	}}
 	if u.Overlooked = result.CountGaps(verify.Overlooked); len(result.Gaps) > 0 {
 		u.LastGap = result.Gaps[len(result.Gaps)-1].String()

@@ -33,6 +33,7 @@ func parse(share int, text []byte) *Report {
 
 func (r Report) clone() *Report {
 	r.Pins = maps.Clone(r.Pins)
+	r.Held = maps.Clone(r.Held)
 	r.Copied = maps.Clone(r.Copied)
 	r.UnreadAfter = maps.Clone(r.UnreadAfter)
 	return &r

@@ -101,7 +101,7 @@ func (s Summary) String() string {
 		fmt.Fprintf(&text, "; lost tails: %d", s.LostTails)
 	}
 	if len(s.Sampled) > 0 {
-		fmt.Fprintf(&text, "; invariants only sampled: %d", len(s.Sampled))
+		text.WriteString("; invariants only sampled: " + strings.Join(s.Sampled, ", "))
 	}
 	if s.Problem != "" {
 		text.WriteString("; " + s.Problem)

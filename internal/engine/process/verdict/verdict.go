@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -69,6 +70,8 @@ type Findings struct {
 	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
 	FirstBad string `json:"first_bad,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
+	// Held has an earlier place than its pin for some hosts, to which the check would go back for a silent host's steps.
+	Held map[int]Pin `json:"held,omitempty"`
 	// UnreadAfter has the hosts without which the check went on to Until, and the clock up to which it has read each.
 	UnreadAfter map[int]uint64 `json:"unread_after,omitempty"`
 	// Pins has, by host, the place from which the check would start again.
@@ -217,4 +220,12 @@ func write(c *deploy.Cluster, r *Report) error {
 	// Any other report can be made again from the marks, so it is not worth a flush each second.
 	temporary := filepath.Join(Dir(c), fmt.Sprint(".arriving-", os.Getpid()))
 	return errors.Join(os.WriteFile(temporary, text, 0o600), os.Rename(temporary, fileOf(c, r.Share)))
+}
+
+// Needed gives, by host, the place from which its log is to be kept.
+func (f *Findings) Needed() map[int]Pin {
+	needed := map[int]Pin{}
+	maps.Copy(needed, f.Pins)
+	maps.Copy(needed, f.Held)
+	return needed
 }
