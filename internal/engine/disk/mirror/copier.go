@@ -49,6 +49,7 @@ type Copier struct {
 	offeredUntil atomic.Uint64 // the clock up to which the host's messages have come
 	received     atomic.Uint64 // bytes
 	wantsSave    atomic.Bool   // the next Advice is to have Save
+	allowance    atomic.Int64  // its part of the machine's budget, or 0 if that has none
 
 	// These belong to the goroutine that calls Upkeep.
 	cuts       map[stateFile]cut
@@ -64,9 +65,10 @@ type Copier struct {
 	// reading is the pin by which the copy is trimmed, and judged the clock up to which the share has been checked.
 	reading     Pin
 	judged      uint64
-	firstPin    Pin  // the first since Prepare
-	released    Pin  // the one that the host is told
-	unreachable bool // the last request for a stream got no grant
+	passed      uint64 // the clock before which no check needs more log. Prepare leaves it as it is.
+	firstPin    Pin    // the first since Prepare
+	released    Pin    // the one that the host is told
+	unreachable bool   // the last request for a stream got no grant
 	pressure    Pressure
 	patience    int // how many more times the other keepers are asked, if some do not answer
 	awaited     int // how often they have been asked in vain whether their streams have ended
@@ -320,6 +322,7 @@ func (c *Copier) Pin(pin Pin, judged uint64) {
 	c.firstPin = cmp.Or(c.firstPin, pin)
 	c.reading = pin
 	c.judged = judged
+	c.passed = max(c.passed, judged)
 }
 
 // Release sets the pin that the host is told. No checker of the share may need what comes before that.
@@ -354,6 +357,9 @@ func (c *Copier) SkipAhead() {
 	defer c.mu.Unlock()
 	c.afresh = true
 	c.latest = true
+	for _, p := range c.parts {
+		c.passed = max(c.passed, p.status.End.Clock)
+	}
 	if p := c.open(); p != nil {
 		p.filling = true
 		p.bases = nil

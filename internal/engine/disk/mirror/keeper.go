@@ -31,6 +31,8 @@ const (
 	starveTime  = time.Second
 	// maxStarved is about how much of a stream is read beyond a block that waits for a message.
 	maxStarved = 8 << 20
+	// maxBurst is about how much of a log is stored between two looks at the room that is left.
+	maxBurst = 4 << 20
 	// lingerTime is how long a stream goes on that is no longer wanted.
 	lingerTime = hostSilence + time.Second
 	// adviseEvery is the longest time between two pieces of advice, and upkeepEvery that between two calls of Upkeep.
@@ -359,6 +361,7 @@ func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn, grant Gr
 		before := c.at.Place
 		isFull := c.Starved() && len(c.arrived)-c.taken > maxStarved
 		arrived, readErr, err := receiveFor(c, conn, pause, isFull)
+		k.room.grow(c.at.Place.Position - before.Position)
 		now := time.Now()
 		if isFull {
 			heard = now
@@ -411,7 +414,10 @@ func receiveFor(c *Copier, conn net.Conn, pause time.Duration, isFull bool) (arr
 	if err := conn.SetReadDeadline(time.Now().Add(pause)); err != nil {
 		return 0, err, nil
 	}
-	for readErr == nil && err == nil {
+	for from := c.at.Place.Position; readErr == nil && err == nil; {
+		if c.at.Place.Position-from > maxBurst {
+			return arrived, os.ErrDeadlineExceeded, nil
+		}
 		var n int
 		n, readErr, err = c.Receive(conn)
 		arrived += n

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	leastShare, reserveShare = 16, 32
 	// measureEvery is the time between two readings of the disk.
 	measureEvery = time.Second
+	// There is another whenever the streams have brought 1/growthShare of the budget.
+	growthShare = 16
 )
 
 // Keepers is how many other machines keep each host's log, if there are so many. Its end then outlives the host's machine and one more.
@@ -36,6 +39,8 @@ type Room struct {
 	copiers  []*Copier
 	measured time.Time
 	pressure Pressure
+	budget   int64
+	grown    int64 // since the last reading
 }
 
 // NewRoom makes a machine's.
@@ -51,12 +56,21 @@ func (r *Room) add(c *Copier) {
 }
 
 // Pressure gives a recent reading.
-func (r *Room) Pressure() Pressure {
+func (r *Room) Pressure() Pressure { return r.grow(0) }
+
+// grow notes that a stream has brought some bytes, and gives a reading that counts nearly all so far.
+func (r *Room) grow(bytes int64) Pressure {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if time.Since(r.measured) >= max(measureEvery, time.Duration(len(r.hosts))*measureEvery/100) {
+	r.grown += bytes
+	if r.grown > r.budget/growthShare || time.Since(r.measured) >= max(measureEvery, time.Duration(len(r.hosts))*measureEvery/100) {
 		r.pressure = r.measure()
-		r.measured = time.Now()
+		r.measured, r.grown = time.Now(), 0
+		streams := slices.DeleteFunc(slices.Clone(r.copiers), func(c *Copier) bool { return !c.isReceiving() })
+		for _, c := range r.copiers {
+			// The other half is for bases, and for segments that have been checked only in part.
+			c.Allow(r.budget/2/int64(max(len(streams), 1)), r.pressure)
+		}
 	}
 	return r.pressure
 }
@@ -80,6 +94,7 @@ func (r *Room) measure() Pressure {
 	if r.cluster.DiskMiB > 0 {
 		budget = min(budget, r.cluster.DiskMiB<<20*int64(len(r.hosts))*r.keepers/3)
 	}
+	r.budget = budget
 	switch {
 	case free < all/reserveShare:
 		return Full

@@ -64,3 +64,21 @@ func TestACopyBeyondItsBudgetOutlivesItsHostsDisk(t *testing.T) {
 	}
 	known.Issue(t, "copies-beyond-their-budget-leave-a-gap", wrong)
 }
+
+func TestACopyBeyondItsBudgetWaitsForItsCheck(t *testing.T) {
+	h, k := pair(t, 0)
+	h.write(retain, k.pump)
+	for _, c := range []struct {
+		allowance int64
+		pressure  mirror.Pressure
+		pauses    bool
+	}{{retain / 2, mirror.Tight, false}, {2 * retain, mirror.Short, false}, {retain / 2, mirror.Short, true}} {
+		if k.Allow(c.allowance, c.pressure); k.Paused() != c.pauses {
+			t.Errorf("want %+v", c)
+		}
+	}
+	// The check has read all of it, but holds its pin for a silent host.
+	if k.Pin(mirror.Pin{}, k.parts()[0].End.Clock); k.Paused() {
+		t.Error("the copy and its check wait for each other")
+	}
+}

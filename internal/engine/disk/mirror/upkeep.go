@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -18,6 +19,7 @@ const (
 	// Tight: it keeps only what a check from the pin needs, and takes each checkpoint so that this is little.
 	Tight
 	// Short: it keeps only what the running check needs. The next one makes it fetch its bases again.
+	// It pauses once it is ahead of that check by its part of the budget.
 	Short
 	// Full: it pauses.
 	Full
@@ -53,7 +55,7 @@ func (c *Copier) Paused() bool {
 	p := c.receiving
 	pin := max(c.grant.Branches.position(c.released), c.grant.Pin, p.start())
 	isFarAhead := !c.Unchecked && p.status.End.Position-pin > c.Lead+leadStates*c.grant.State
-	if !isFarAhead && c.pressure < Full {
+	if !isFarAhead && c.pressure < Full && !c.isBeyondBudget(p, pin) {
 		return false
 	}
 	c.paused = true
@@ -67,7 +69,7 @@ func (c *Copier) Paused() bool {
 // pinIn is the position of a part up to which nothing is needed but bases.
 func (c *Copier) pinIn(p *stored) int64 {
 	if c.Unchecked {
-		return p.status.End.Position - c.Retain/uncheckedShare
+		return p.status.End.Position - min(c.Retain/uncheckedShare, cmp.Or(c.allowance.Load()/2, c.Retain))
 	}
 	// Until another machine has the check's report, a power cut here could take the check back to the released pin.
 	held := branchesOf(p.folder.Segments)
@@ -110,6 +112,7 @@ func (c *Copier) trim() error {
 		}
 	}
 	c.removeParts(func(p *stored) bool { return unwanted[p] })
+	c.shedDropped()
 	if p := c.open(); p != nil && !p.filling {
 		return c.trimOpen(p)
 	}
@@ -166,7 +169,7 @@ func (c *Copier) nextCheckpoint() (p *stored, next Checkpoint, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p = c.receiving
-	if p == nil || c.pressure == Full {
+	if p == nil || c.pressure == Full || c.hasBacklogBefore(p) {
 		return nil, next, false
 	}
 	if len(p.bases) > 0 {
