@@ -12,9 +12,7 @@ import (
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/placement"
-	"instep/internal/engine/process/verdict"
 	"instep/internal/front/diag"
-	"instep/internal/trace/watch"
 )
 
 // Resized is the result of Resize.
@@ -376,30 +374,4 @@ func (r *resize) finishMoves(ctx context.Context) error {
 		}
 		return c.Settle()
 	})
-}
-
-// checkerPatience is how long checkers get to catch up before they hand their shares over.
-const checkerPatience = 15 * time.Second
-
-// reassignChecks gives the shares to the machines that now hold nodes, and takes some others out of the cluster.
-func (r *resize) reassignChecks(ctx context.Context, forgotten []string) error {
-	reassign := func(c *deploy.Cluster) (*deploy.Cluster, error) {
-		if c.IsResizing() { // another command has begun one
-			return c, nil
-		}
-		reassigned := *c
-		reassigned.ShareRows = verdict.Rows(verdict.Reassign(c))
-		return reassigned.Settle(forgotten...)
-	}
-	// A new checker has only the hosts' logs. The old one's copies also have what a power cut has taken from those.
-	if next, err := reassign(r.Cluster); err != nil || len(r.ShareRows) == 0 || !r.LacksMovesOf(next.Roster()) {
-		return err
-	} else if !r.NoCheck {
-		r.Progress("handing the checking over")
-		waiting, cancel := context.WithTimeout(ctx, checkerPatience)
-		defer cancel()
-		_, _ = watch.Await(waiting, r.Cluster, func(verdict.Summary) {}) // if that was not enough, the verdict shows a gap
-	}
-	defer r.spread(ctx)
-	return r.revise(ctx, reassign)
 }

@@ -2,10 +2,10 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"instep/internal/engine/process/budget"
-	"instep/internal/engine/process/verdict"
 )
 
 // This file shares out the memory that a machine's hosts leave, and decides when a worker that was evicted goes on.
@@ -37,12 +37,8 @@ type eviction struct {
 func (c *checker) guardMemory(hosts int64) {
 	all := budget.OfMachine(c.Cluster, c.name)
 	left := allotment{all, all - hosts}
-	for rank := range verdict.MaxCheckers {
-		for _, d := range c.duties {
-			if d.rank == rank {
-				left.room -= d.fit(left)
-			}
-		}
+	for _, d := range slices.SortedStableFunc(slices.Values(c.duties), func(a, b *duty) int { return a.rank - b.rank }) {
+		left.room -= d.fit(left)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
