@@ -14,8 +14,9 @@ That number is unguarded in a folder where no later release has run.
 
 Fields in the log's header and the link's greeting would need no such note. They were not tried, since both formats would change in the middle of an upgrade.
 
-## What is left
+## A false failure after the slip
 
-A machine that is started with an edited id judges its copies of the others' logs as another cluster's. That leaves evidence, and `verify` still fails once the id is put right.
+A machine that was started with an edited id judged its copies of the others' logs as another cluster's, and `verify` still failed once the id was put right.
+Its checker now refuses to start if none of the machine's logs has that id. `TestNoCheckerStartsUnderAnotherIdThanItsLogs` shows it.
 
 `TestOnlyANewClusterCanDivideItsKeysAnew` and the tests beside it cover the refusals.

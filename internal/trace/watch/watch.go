@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 )
@@ -54,6 +55,9 @@ func Run(ctx context.Context, m machine.Machine, name string, log *slog.Logger) 
 	if len(m.HostsOf(name)) == 0 {
 		return fmt.Errorf("the cluster has no machine %q", name)
 	}
+	if err := requireOwnLogs(m.Cluster, name); err != nil {
+		return err
+	}
 	lock, err := machine.Lock(m.Dir, machine.CheckerLock(name))
 	if err != nil {
 		return err
@@ -66,6 +70,23 @@ func Run(ctx context.Context, m machine.Machine, name string, log *slog.Logger) 
 		m.Cluster = c.run(ctx, own)
 	}
 	return nil
+}
+
+// requireOwnLogs refuses a cluster file whose id is not that of any of the machine's logs. A check by such a file would
+// fail the copies as another cluster's, and that verdict would outlast the slip.
+func requireOwnLogs(c *deploy.Cluster, name string) (refusal error) {
+	for _, host := range c.HostsOf(name) {
+		folder, err := record.List(os.DirFS(c.DataDir(host)))
+		if err != nil || len(folder.Segments) == 0 {
+			continue
+		}
+		id := folder.Segments[0].Cluster
+		if id == c.ID {
+			return nil
+		}
+		refusal = fmt.Errorf("nothing is checked here, since the logs are of cluster %q, and %s has the id %q", id, deploy.FileName, c.ID)
+	}
+	return refusal
 }
 
 // run does the machine's duties. It gives a cluster file in which the machine has others, or nil if it is to end.
