@@ -11,6 +11,8 @@ The disk is read again whenever the streams have brought a sixteenth of the budg
 
 Pausing every stream at the budget was not built: the check may be waiting for the one that is furthest behind, and would never release anything.
 
+**What failed.** With that alone, the copies still reached 271 MiB, and writes got `OOM` for some seconds. The budget now also leaves room for the checkpoints that are being fetched.
+
 **Cost.** A checker that cannot keep up on a small disk gets its gap sooner.
 
 **Test.** `TestACopyBeyondItsBudgetWaitsForItsCheck`.

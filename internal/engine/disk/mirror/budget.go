@@ -20,6 +20,16 @@ func (c *Copier) Allow(bytes int64, pressure Pressure) {
 	c.pressure = pressure
 }
 
+// mayFetch is the size of the checkpoints that may be on their way. Size counts them only once they are whole.
+func (c *Copier) mayFetch() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.receiving == nil {
+		return 0
+	}
+	return c.grant.State
+}
+
 // isRationed reports whether the allowance counts. The caller holds the mutex, as for all that follow.
 func (c *Copier) isRationed() bool {
 	return c.pressure >= Short && !c.Unchecked && c.allowance.Load() > 0

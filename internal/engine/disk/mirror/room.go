@@ -80,9 +80,10 @@ func (r *Room) measure() Pressure {
 	if err != nil {
 		return Full
 	}
-	var copies, state int64
+	var copies, state, arriving int64
 	for _, c := range r.copiers {
 		copies += c.Size()
+		arriving += c.mayFetch()
 	}
 	all := free + copies
 	for _, host := range r.hosts {
@@ -90,7 +91,7 @@ func (r *Room) measure() Pressure {
 		all += folder
 		state += last
 	}
-	budget := max(min(all/2, all-stateRoom*state), all/leastShare)
+	budget := max(min(all/2-arriving, all-stateRoom*state), all/leastShare)
 	if r.cluster.DiskMiB > 0 {
 		budget = min(budget, r.cluster.DiskMiB<<20*int64(len(r.hosts))*r.keepers/3)
 	}
