@@ -118,7 +118,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	opts.Guest = !c.cluster.NoCheck && (isChecked || !isOneMachine)
 	if c.Follow && isOneMachine && !opts.Guest {
 		opts.Report = func(sofar *verify.Result) {
-			c.release(out, (&verdict.Findings{Pins: sofar.Pins, Held: sofar.Held}).Needed())
+			c.release(out, sofar.Pins)
 		}
 	}
 	if opts.Foreign {

@@ -201,7 +201,7 @@ func (d *duty) takeOver(ctx context.Context) error {
 		}
 	}
 	d.report = best
-	d.keeper.Release(best.Needed())
+	d.keeper.Release(best.Pins)
 	d.log.Info("checking", "share", d.share.ID, "groups", len(d.share.Groups), "rank", d.rank)
 	return nil
 }
@@ -369,7 +369,7 @@ func (d *duty) publish(ctx context.Context, r verdict.Report) error {
 	r.Sent = d.sent
 	audience := d.share.Audience(d.Cluster)
 	if len(audience) == 1 {
-		d.keeper.Release(r.Needed())
+		d.keeper.Release(r.Pins)
 	}
 	if d.name == "" {
 		return verdict.Store(d.Cluster, &r)
@@ -388,7 +388,7 @@ func (d *duty) publish(ctx context.Context, r verdict.Report) error {
 		d.calls.Go(func() {
 			defer d.calling.Delete(name)
 			if kept, _ := client.Publish(ctx, name, &r); kept { // or else there is another in a second
-				d.keeper.Release(r.Needed())
+				d.keeper.Release(r.Pins)
 			}
 		})
 	}

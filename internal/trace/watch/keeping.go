@@ -30,7 +30,7 @@ func (d *duty) keep(isTurn bool) (err error) {
 	if last, _ := verdict.Load(d.Cluster, d.share.ID); last != nil {
 		checking = last.Rank
 		d.keeper.Pin(last.Needed(), last.Until)
-		d.keeper.Release(last.Needed())
+		d.keeper.Release(last.Pins)
 	}
 	var exposed []int
 	if !d.NoCopy {

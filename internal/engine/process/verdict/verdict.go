@@ -222,7 +222,7 @@ func write(c *deploy.Cluster, r *Report) error {
 	return errors.Join(os.WriteFile(temporary, text, 0o600), os.Rename(temporary, fileOf(c, r.Share)))
 }
 
-// Needed gives, by host, the place from which its log is to be kept.
+// Needed gives, by host, the place from which keepers hold their copies of its log.
 func (f *Findings) Needed() map[int]Pin {
 	needed := map[int]Pin{}
 	maps.Copy(needed, f.Pins)
