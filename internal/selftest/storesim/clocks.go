@@ -35,6 +35,40 @@ func (s Store) wrongClocks(seed uint64) (report string, _ error) {
 	return report, nil
 }
 
+// slowClocks fails if one clock that is behind ends a lease early.
+func (s Store) slowClocks(seed uint64) (report string, _ error) {
+	const lag = 10 * time.Second
+	// The slow clock is the leader's, or a follower's while only a bare majority runs.
+	for slow, paused := range []int{0, len(s.Design.Schema.Nodes) / 2} {
+		r, err := s.startSteady(seed, deploy.HostLayout, 1, 2*ms)
+		if err != nil {
+			return report, err
+		}
+		r.Run(time.Second) // the level rises
+		leader, _ := r.leaderOf(0)
+		pause := func(on bool) {
+			for i := range paused {
+				r.Machines[(leader.Host+2+i)%len(r.Machines)].Pause(on)
+			}
+		}
+		r.Machines[(leader.Host+slow)%len(r.Machines)].SetClockError(-lag)
+		c := r.newCaller(leader.Client)
+		c.await("TTL", "lease")
+		pause(true)
+		r.Run(lag + 350*ms) // the slow clock now shows what the last poll gave
+		first := c.await("SET", "lease", "one", "NX", "EX", "9")
+		pause(false)
+		r.Run(2 * time.Second)
+		second := c.await("SET", "lease", "two", "NX", "EX", "9")
+		said := fmt.Sprintf("with %d paused, two takers of a lease get %q and %q\n", paused, first, second)
+		if (first == "+OK") == (second == "+OK") || r.Err != nil {
+			return report, cmp.Or(r.Err, errors.New(said))
+		}
+		report += said
+	}
+	return report, nil
+}
+
 // await sends a command, and gives its reply.
 func (c *caller) await(words ...string) (got string) {
 	c.call(words, func(reply string, _ time.Duration) { got = reply })

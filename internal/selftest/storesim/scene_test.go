@@ -15,7 +15,7 @@ func TestScenes(t *testing.T) {
 	for _, scene := range []string{"kill", "kill-follower", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
 		"rest-when-busy", "deposed-leader", "lead-again", "slow-elections", "failovers", "unsure-majority",
 		"slow-writes", "slow-failover", "thin-link", "full-links",
-		"busy-trouble", "busy-kill", "busy-faults", "wrong-clocks",
+		"busy-trouble", "busy-kill", "busy-faults", "wrong-clocks", "slow-clocks",
 		"slow-writes", "slow-failover", "thin-link", "short-absence", "full-links",
 		"delay", "loss", "slow-disk", "no-clients", "drain-two", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {

@@ -1,0 +1,96 @@
+package machines
+
+import (
+	"path/filepath"
+	"testing"
+
+	"instep/internal/front/lower"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/project"
+)
+
+// Each of these was a mistake of release 0.5.0.
+func TestAMistakeWhereTwoFeaturesMeetFailsACheck(t *testing.T) {
+	t.Parallel()
+	for config, mistakes := range map[string]map[string]mistake{
+		"lock-snapshot.cfg": {
+			"a snapshot forgets a lock": {"Snapshots.tla", "TakeRows(m.rowPart, {});", "rows := m.rowPart @@ rows;", "LocksSurviveSnapshots"},
+		},
+		"payees.cfg": {
+			"a pipeline overtakes a lock": {"Locking.tla", "if (ahead # {})", "if (FALSE)", "NobodyOvertakes"},
+			"any node gives a result":     {"Storing.tla", "IF serving THEN", "IF TRUE THEN", "OnlyServersResolve"},
+		},
+		"mail-tours.cfg": {
+			"a letter has no time": {"Posting.tla", "LogChore(Stamp(stamp, FALSE));", "", "StepsAreDated"},
+		},
+		"deadline-tours.cfg": {
+			"a restored message has no time":    {"Backup.tla", "UpToAlarm(ringing, date)", "0", "TablesFollowTheLog"},
+			"a restore passes an alarm":         {"Backup.tla", "UpToAlarm(ringing, TimeGiven(c, 3))", "TimeGiven(c, 3)", "TablesFollowTheLog"},
+			"a request passes an alarm's alarm": {"Agendas.tla", "THEN 0 ELSE 3", "THEN 0 ELSE 0", "TablesFollowTheLog"},
+		},
+		"restore.cfg": {
+			"no backup has a variable": {"Judging.tla", `"turns", "noteBytes"}`, `"turns"}`, "BackupsLeaveNothingOut"},
+		},
+	} {
+		requireCaught(t, "replication", func(c project.Check) bool { return filepath.Base(c.Config) == config }, mistakes)
+	}
+}
+
+// requireTrue evaluates claims about a design, with the constants of a real node.
+func requireTrue(t *testing.T, design, definitions string, claims map[string]string) {
+	loaded := must(lower.Open(must(project.Open(designs + design)).Production(nil)))
+	for name, claim := range claims {
+		e := must(loaded.Expr(name, `LET empty == MachineState(<<>>, <<>>, 5000)
+			Using(x, F(_)) == CHOOSE y \in {F(v) : v \in {x}} : TRUE  \* computes x only once
+			Do(s, words) == Using(<<s, Request(Head(words), Tail(words))>>, LAMBDA both : Performed(both[1], both[2]))
+			Then(s, words) == Do(s, words).state
+			`+definitions+` IN `+claim))
+		if got, err := eval.New(loaded.Design).Machine().Const(e); err != nil || got != value.True {
+			t.Errorf("it is not true that %s: %v", name, err)
+		}
+	}
+}
+
+func TestTheCornersOfIdsAndTransfers(t *testing.T) {
+	t.Parallel()
+	requireTrue(t, "kv", `
+		Old(s) == [s EXCEPT !.lacks = Lacking(SessionLevel)]
+		New(s) == [s EXCEPT !.lacks = {}]
+		Add(id, n) == <<"once", "alice", id, "60", "incrby", "alice", n>>
+		PlaceFor(id) == IdPlace(Request("once", <<"alice", id>>))
+		Pay(to, n) == <<"transfer", "a", to, "60", to, n>>
+		rich == Then(empty, <<"set", "a", "100">>)
+		paying == Then(rich, Pay("b", "60"))
+		Run1(s) == Using(s, LAMBDA before : Delivered(before, 1).state)
+		large == Then(Then(empty, <<"set", "k", Padding(19)>>), <<"once", "k", "x", "1", "getex", "k", "", "", "", "", "">>)
+		larger == Then(large, <<"once", "k", "y", "1", "getex", "k", "", "", "", "", "">>)
+		AlarmsOf(s) == AgendaOf(AlarmTable, s.rows, DOMAIN s.rows)`, map[string]string{
+		"commands with one short digest differ": `LET c(n) == Request("once", Tail(Add("deposit-1", n))) IN
+			Kept!Digest(c("310079")) = Kept!Digest(c("849904")) /\ Do(Then(empty, Add("deposit-1", "310079")), Add("deposit-1", "849904")).reply.kind = "error"`,
+		"an id whose place is taken runs once": `LET taken == [empty EXCEPT !.rows = PlaceFor("y") :> Then(empty, Add("x", "1")).rows[PlaceFor("x")]]
+			after == Then(taken, Add("y", "5"))
+			IN Do(after, Add("y", "5")) = [state |-> after, reply |-> Number(5)] /\ after.rows[PlaceFor("y")] = taken.rows[PlaceFor("y")]`,
+		"an id of 0.5.0 counts":  `Do(New(Then(Old(empty), Add("x", "1"))), Add("x", "1")).reply = Number(1)`,
+		"an id counts for 0.5.0": `Do(Old(Then(empty, Add("x", "1"))), Add("x", "1")).reply = Number(1)`,
+		"large replies go within two more lifetimes": `LET s == Then(larger, <<"once", "k", "z", "1", "getex", "k", "", "", "", "", "">>)
+			IN Cardinality(AlarmsOf(s)) = 3 /\ Using(s, LAMBDA before : Elapsed(before, 8001, 3)).rows = <<>>`,
+		"the payer's time ends no payee": `LET s == Then([Then(rich, <<"setex", "b", "9", "5">>) EXCEPT !.now = 99000], Pay("b", "1"))
+			IN Run1([s EXCEPT !.now = 5000, !.strings = ("b" :> "5") @@ @, !.rows = (ExpiryPlace("b") :> PackInt(14000)) @@ @]).strings["b"] = "6"`,
+		"a full group opens no account, until it has room": `LET s == Run1(New(Run1([paying EXCEPT !.lacks = LackingFor(LetterChore(0, <<>>, TRUE), Level)])))
+			IN s.strings = rich.strings /\ IsPending(Do(s, Pay("b", "60")).reply)`,
+		"no debit of a batch passes a queued one": `Len(Transit(Then(Then(paying, Pay("c", "90")), Pay("d", "30")))) = 1`,
+		"the queue is bounded in bytes":           `Do(Then(paying, Pay("c", "90")), <<"transfer", "a", "", "0", Padding(18), "90">>).reply = StillLocked`,
+		"a value is no key":                       `BusyKeys(Request("set", <<"{a}name", "a">>), {"a"}, <<>>) = {} /\ BusyKeys(Request("mset", <<"{a}name", "", "a", "">>), {"a"}, <<>>) = {"a"}`,
+		"no string outgrows a backup":             `Do(empty, <<"setif", "k", Padding(21), "", "", "">>) = [state |-> empty, reply |-> StringTooLong]`,
+		"a remembered list has its weight":        `Remembered("id", List(<<Padding(12)>>), Level) > 4096`,
+		"SumOver takes many members":              `Design!SumOver(1..30000, LAMBDA i : 1) = 30000`,
+	})
+}
+
+func TestTheBanksLargestCreditFreezesNoAccount(t *testing.T) {
+	t.Parallel()
+	requireTrue(t, "bank", `opened == Then(Then(empty, <<"open", "a", "9223372036854775807">>), <<"open", "{a}b", "100">>)`, map[string]string{
+		"it spends its income": `Do(Then(opened, <<"transfer", "{a}b", "a", "100">>), <<"transfer", "a", "{a}b", "10">>).reply = Ok`,
+	})
+}
