@@ -41,6 +41,8 @@ PutId(s, c, end, reply) ==
                  [] reply.kind = "int" -> Pack(<<PackInt(end), PackInt(Digest(c)), PackInt(reply.n)>>)
                  [] OTHER              -> memo)
 
+DropId(s, c) == Dropping("rows", PlaceOf(s, c))
+
 IsRemembered(s, c) == Counts(s, PlaceOf(s, c))
 IsFirstCommand(s, c) ==
     LET row == s.rows[PlaceOf(s, c)]

@@ -102,7 +102,7 @@ LOCAL IsQueueFull(s, from, slip, hold) ==
 (* The transfer ends with what `did` says. *)
 LOCAL End(s, from, slip, hold, did) ==
     LET c == Cmd("transfer", <<from>> \o SubSeq(slip, 1, 4))
-        memo == IF IsPassing(s, did.reply) /\ Lasts(c) THEN <<Dropping("rows", IdPlace(c))>>
+        memo == IF IsPassing(s, did.reply) /\ Lasts(c) THEN <<DropId(s, c)>>
                 ELSE Remember(s, c, IdEnd([now |-> Begun(slip)], c), did.reply)
     IN Does(did.reply, did.effects \o Keep(from, [hold EXCEPT !.open = @ - 1]) \o memo)
 

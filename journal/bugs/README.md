@@ -34,9 +34,30 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A command that a user added kept a snapshot from ending](an-added-command-stalls-a-snapshot.md)
 - [One dead machine keeps a planned cluster from being founded](a-dead-machine-blocks-the-founding.md)
 - [A dead referee keeps a majority down after a reboot](a-dead-referee-keeps-a-majority-down.md)
-- [Through the proxy, one pipeline of large reads times out other clients](large-reads-time-out-the-proxys-other-clients.md)
 - [A library that loses its route to the leader while idle is not served](a-route-lost-while-idle.md)
 - [A machine's commands are inlined into very long methods](a-machine-is-inlined-into-long-methods.md)
+- [A key longer than its shape overwrote another row](a-key-longer-than-its-shape-overwrites-another-row.md)
+- [A library's key prefix sent money to another account](a-key-prefix-sends-a-transfer-to-another-account.md)
+- [A write doubles if the proxy is killed or paused](a-killed-proxy-doubles-a-write.md)
+- [`build` passed a message that writes in another slot](a-message-that-writes-in-another-slot-passes-the-gate.md)
+- [A pipeline behind a locked payer fills the gateway's window](a-pipeline-behind-a-locked-payer-fills-the-gateways-window.md)
+- [A pipeline's later debit passes a resent transfer that is queued](a-pipeline-passes-its-resent-queued-transfer.md)
+- [A queued debit takes other clients' covered debits into the queue (new in a5ed5cce)](a-queued-debit-holds-other-clients-covered-ones.md)
+- [A reader of a locked payer holds up its covered debits](a-reader-of-a-locked-payer-holds-up-its-covered-debits.md)
+- [A reboot in the founding leaves a cluster that does not serve, and `status` gives no advice](a-reboot-in-the-founding-leaves-a-cluster-that-never-serves.md)
+- [A removed machine fetched each new password](a-removed-machine-fetches-the-new-password.md)
+- [A command reads a string of another slot as absent](a-string-of-another-slot-reads-as-absent.md)
+- [A machine went back unnoticed by all the time in which it was cut off](an-old-disk-loses-all-of-a-partition-unnoticed.md)
+- [EXPIRE on a full store passes the memory budget](expire-on-a-full-store-passes-the-memory-budget.md)
+- [With their defaults, go-redis and ioredis apply increments twice in a failover](failover-doubles-increments.md)
+- [Two old disks used their earlier `old_disks`, and the replicas then differed for good](old-settings-on-two-old-disks-split-the-replicas-for-good.md)
+- [One queued debit makes a healthy store refuse a pipeline's covered transfers (new in a5ed5cce)](one-queued-debit-refuses-a-pipelines-covered-ones.md)
+- [One session makes another's unsettled replies FORGOTTEN](one-session-makes-anothers-unsettled-replies-forgotten.md)
+- [phpredis took a read that timed out for a missing key](phpredis-reads-a-timeout-as-a-missing-key.md)
+- [Pipelined APPENDs keep a follower hollow](pipelined-appends-keep-a-follower-hollow.md)
+- [restore refuses a copy of the folder from before an upgrade (minor)](restore-refuses-an-earlier-copy-of-the-folder.md)
+- [The new tool cannot restore into a cluster of 0.5.0 (new in a5ed5cce)](the-new-tool-cannot-restore-into-0-5-0.md)
+- [A map with two nodes of one group can count it twice](two-masters-count-a-group-twice.md)
 
 ## Limits that no fix can remove
 
@@ -45,6 +66,181 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 ## Fixed
 
 A script sorted the bugs from before 0.5.0 by their tests, their commits and their words, so search too.
+
+### Since 0.5.0
+
+- [A backup leaves out a variable added to the library](a-backup-leaves-out-a-variable-added-to-the-library.md)
+- [A box that gains a reader has lost its messages](a-box-that-gains-a-reader-has-lost-its-messages.md)
+- [One broken connection ended a restart as bad input](a-broken-connection-ends-a-restart-as-bad-input.md)
+- [A setting with a capital gave way to the library's](a-capitalised-setting-gives-way-to-the-librarys.md)
+- [A change that is named after its command loses writes](a-change-named-after-its-command-loses-once-writes.md)
+- [A changed `lifetime`, or order `old_disks`, is no edit](a-changed-lifetime-or-old-disks-order-is-no-edit.md)
+- [A choice named `label` could never be requested](a-choice-named-label-can-never-be-requested.md)
+- [With `old_disks = 0`, a clean stop kept three machines down](a-clean-stop-defeats-old-disks-0.md)
+- [A client that got `rounds` after it was done lost every reply](a-client-given-rounds-after-it-was-done-loses-every-reply.md)
+- [A client's node made up payments](a-client-node-makes-up-requests-behind-an-await.md)
+- [A client's large initial range left a run unjudged](a-clients-large-initial-range-leaves-all-unjudged.md)
+- [A clogged proxy denied a `ONCE` that had run](a-clogged-proxy-denies-a-once-that-has-run.md)
+- [A copy from just before a power cut passed for the latest](a-copy-from-just-before-a-power-cut-passes-for-the-latest.md)
+- [A daily limit passed `build` without `TimedOps`](a-daily-limit-passes-without-timed-ops.md)
+- [A dead machine switched the new invariant of an upgrade off](a-dead-machine-switches-an-upgrades-new-invariant-off.md)
+- [A death during a resize left two refusals that named each other](a-death-during-a-resize-leaves-two-refusals-that-name-each-other.md)
+- [A declared command with the op `join` stopped its group](a-declared-op-named-join-stops-its-group.md)
+- [A deposed leader confirms a transfer that reads do not see](a-deposed-leader-confirms-a-transfer-that-reads-do-not-see.md)
+- [The fallback of a `TryOr` hid a split](a-fallback-of-tryor-needs-no-waiver-and-hides-a-split.md)
+- [A false `await` on a mailbox was never refused](a-false-await-on-a-mailbox-is-never-refused.md)
+- [A lone node served its old state on a computer that its host had left](a-first-computer-gives-tickets-again.md)
+- [`verify` passed a flag that was set from a private history](a-flag-set-from-a-private-history-passes-verify.md)
+- [A failed machine that returned for a moment voided four seals](a-flapping-machine-voids-four-seals.md)
+- [A ghost that is made real starts empty, and the upgrade passes](a-ghost-made-real-starts-empty-and-the-upgrade-passes.md)
+- [After an old disk was accepted, new payments to other groups vanished](a-group-that-goes-back-loses-its-later-messages.md)
+- [A hint of `trust` could empty the last disk with data](a-hint-of-trust-empties-the-last-disk.md)
+- [A join while a machine was down let its old disk count](a-join-lets-a-lone-nodes-old-disk-count.md)
+- [On a JSON port, any client could send the library's own requests](a-json-port-takes-the-librarys-own-ops.md)
+- [A kill during recovery spoilt a seal that had counted](a-kill-in-recovery-spoils-a-seal-that-counted.md)
+- [A large credit freezes a bank account](a-large-credit-freezes-a-bank-account.md)
+- [A store with one replica served a disk that it knew to be damaged or old](a-lone-replica-serves-a-damaged-or-old-disk.md)
+- [A long pipeline of payments gets `TRYAGAIN`](a-long-pipeline-of-payments-gets-tryagain.md)
+- [A long string makes every backup unrestorable](a-long-string-makes-every-backup-unrestorable.md)
+- [A machine whose disk hung was never repaired](a-machine-with-a-hung-disk-is-never-repaired.md)
+- [A message pays into a key that has expired](a-message-pays-into-a-key-that-has-expired.md)
+- [A move to an equal disk halved its room, and stopped writes](a-move-to-an-equal-disk-halves-its-room-and-stops-writes.md)
+- [A moved node's old address answered for another group](a-moved-nodes-old-address-answers-for-another-group.md)
+- [After a power cut during its move, a node's old disk served beside it](a-moved-nodes-old-disk-serves-beside-it.md)
+- [A new answer that hides an old one is no edit](a-new-answer-that-hides-an-old-one-is-no-edit.md)
+- [A new instance on a single node takes another's data](a-new-instance-on-a-single-node-takes-anothers-data.md)
+- [A pipeline overtakes a transfer to another slot](a-pipeline-overtakes-a-transfer-to-another-slot.md)
+- [A pipeline passes a queued transfer within a slot](a-pipeline-passes-a-queued-transfer-within-a-slot.md)
+- [A power cut just after a folder's move lost all that the store held](a-power-cut-after-adopt-empties-the-store.md)
+- [A queued transfer pays into an expired key](a-queued-transfer-pays-into-an-expired-key.md)
+- [A request in quotes acted on the value without them](a-quoted-request-acts-on-the-unquoted-value.md)
+- [A read without a key found other groups' rows absent](a-read-without-a-key-finds-other-groups-rows-absent.md)
+- [A refused restore has loaded keys, and the cluster never serves again](a-refused-restore-has-loaded-keys-and-jams-the-cluster.md)
+- [A refused reversal stops expiry](a-refused-reversal-stops-expiry.md)
+- [A refused transfer erased a colliding id](a-refused-transfer-erases-a-colliding-id.md)
+- [A refused `trust` had destroyed the hosts' seals](a-refused-trust-destroys-the-seals.md)
+- [A relayed read failed at a null, and lost the maps of RESP3](a-relay-loses-nulls-and-resp3-maps.md)
+- [One client's `TIME` let another's read see the write behind it](a-relayed-time-lets-a-read-see-a-later-write.md)
+- [One client's `TIME` made the proxy resend another's write](a-relayed-time-makes-the-proxy-resend-a-write.md)
+- [A remembered check was not searched beyond its constraint](a-remembered-check-is-not-searched-beyond-its-constraint.md)
+- [A repair went on after it was turned off](a-repair-goes-on-after-it-is-turned-off.md)
+- [After a repair, the rules paged that a healthy group was down](a-repair-pages-group-down-for-a-group-that-serves.md)
+- [A replaced machine did not stop if it had joined](a-replaced-machine-that-had-joined-never-stops.md)
+- [A replay from a folder that had missed an upgrade failed the cluster](a-replay-from-a-folder-that-missed-an-upgrade-fails-the-cluster.md)
+- [A replay gave `gaps` if one share had no request](a-replay-has-gaps-if-one-machines-groups-are-idle.md)
+- [A request computed a client's initial values again](a-request-computes-a-clients-initial-values-again.md)
+- [A `resize` beside another said that it had emptied a machine, and had not](a-resize-beside-another-says-ok-and-leaves-the-nodes.md)
+- [A resize deleted the only copies of unchecked events](a-resize-deletes-the-only-copies-of-unchecked-events.md)
+- [A restore reads rows in another shape](a-restore-reads-rows-in-another-shape.md)
+- [A restore runs messages at the time zero](a-restore-runs-messages-at-the-time-zero.md)
+- [A `join` that was run again kept the programs of its first try](a-resumed-join-keeps-the-old-design.md)
+- [After a reversal, the repeat of an `FCALL once` that had run was denied](a-reversal-denies-an-fcall-once-that-has-run.md)
+- [A reversal strands messages, and blocks all later ones](a-reversal-strands-messages-and-blocks-all-later-ones.md)
+- [After a reversal, an alarm of the removed op runs as another command](a-reversed-alarm-runs-as-another-command.md)
+- [A row's field named `kind` hides an edit](a-rows-field-named-kind-hides-an-edit.md)
+- [A sampling checker passed five seconds of split brain](a-sampling-checker-passes-five-seconds-of-split-brain.md)
+- [A saved copy of a run failed once its original had gone on](a-saved-copy-of-a-stopped-run-fails-once-the-original-goes-on.md)
+- [A slow follower and a paused one end ids early](a-slow-follower-and-a-paused-one-end-ids-early.md)
+- [A slow leader's clock forgets ids early](a-slow-leaders-clock-forgets-ids-early.md)
+- [A snapshot forgets a payer's lock](a-snapshot-forgets-a-payers-lock.md)
+- [One spare with an old secret barred every repair and resize](a-spare-with-an-old-secret-bars-all-repair.md)
+- [A starting host told node-redis `NOAUTH`](a-starting-host-tells-node-redis-noauth.md)
+- [After a reversal, a table returns in another shape](a-table-returns-in-another-shape-after-a-reversal.md)
+- [A timed message that ends a lock passes the gate](a-timed-message-that-ends-a-lock-passes-the-gate.md)
+- [A token outlived a `replace` that missed a spare](a-token-outlives-a-replace-that-misses-a-spare.md)
+- [A value that spells a locked key is refused](a-value-that-spells-a-locked-key-is-refused.md)
+- [Through the proxy, a write of unknown outcome overwrote a later transfer](a-write-of-unknown-outcome-overwrites-a-later-transfer.md)
+- [`build` passed a write that answers `TRYAGAIN` after its effect](a-write-that-answers-tryagain-passes-the-gate.md)
+- [A write to a locked payer stalled its whole group at the proxy](a-write-to-a-locked-payer-stalls-the-proxys-whole-group.md)
+- [After a resize, `SCAN` and `DBSIZE` by an older map skipped groups](after-a-resize-scan-and-dbsize-skip-groups.md)
+- [After one timeout, each request got the last one's reply](after-one-timeout-each-request-gets-the-last-ones-reply.md)
+- [Alarms of a new command split the replicas during its reversal](alarms-split-the-replicas-during-a-reversal.md)
+- [An acknowledged failure came back when a standby took over](an-acknowledged-failure-returns-at-a-takeover.md)
+- [A machine that died once it was empty blocked every resize](an-emptied-machine-that-dies-blocks-every-resize.md)
+- [An expiry without a string lasted only in the model](an-expiry-without-a-string-lasts-only-in-the-model.md)
+- [An import with a malformed message stops a group](an-import-with-a-malformed-message-stops-a-group.md)
+- [An unreadable sector in `run/` kept a host with a whole log down](an-unreadable-seal-keeps-a-host-with-a-whole-log-down.md)
+- [An unreadable sector near the log's end kept a host down](an-unreadable-sector-of-the-log-keeps-a-host-down.md)
+- [A consent that came too late waived the checks of a later start](an-unused-consent-lets-an-empty-disk-serve.md)
+- [An upgrade and a removal each waited for the other](an-upgrade-and-a-removal-each-wait-for-the-other.md)
+- [An upgrade misses a machine that has joined](an-upgrade-says-all-hosts-and-misses-one-that-has-joined.md)
+- [`ASK` and a close ended the process of an application on ioredis](ask-and-close-crashes-an-ioredis-application.md)
+- [Chosen ids confirm a transfer that never runs](chosen-ids-confirm-a-transfer-that-never-runs.md)
+- [Code that reads a variable in `level_gates` is no edit](code-that-reads-a-level-gate-is-no-edit.md)
+- [Copies of logs filled the disk, and the store refused writes](copies-of-logs-fill-the-disk-and-stop-writes.md)
+- [`verify --design` passed steps that it never held against that design](design-flag-passes-steps-from-before-an-upgrade-unjudged.md)
+- [A folder of evidence kept a secret that still worked](evidence-keeps-a-secret-that-still-works.md)
+- [Failed rotations and a join kept a machine from the roster](failed-rotates-and-a-join-keep-a-machine-from-the-new-password.md)
+- [Hosts that had lost their folders in `/dev/shm` kept a rebooted peer out](hosts-that-lost-dev-shm-keep-a-rebooted-peer-out.md)
+- [Idle clients left the proxy no descriptor with which to follow a leader](idle-clients-leave-the-proxy-no-descriptor.md)
+- [Incoming letters starve alarms and stop a group](incoming-letters-starve-alarms-and-stop-a-group.md)
+- [`join` ignored its token, and joined the folder's old cluster](join-ignores-its-token-and-joins-the-folders-old-cluster.md)
+- [Lapsed ids with large replies fill the memory](lapsed-ids-with-large-replies-fill-the-memory.md)
+- [`load` passed a doubled increment](load-passes-a-doubled-increment.md)
+- [`load` passed only errors, and a cluster that had stopped](load-passes-only-errors-and-a-stopped-cluster.md)
+- [After a new disk, `log` showed another event than `verify` named](log-shows-another-event-after-a-new-disk.md)
+- [`verify --lost` failed a right run once the lost machine was removed](lost-does-not-excuse-a-removed-host.md)
+- [Messages used up `Depth`](messages-use-up-the-depth-of-examples.md)
+- [`MGET` of several busy payers starves](mget-of-several-busy-payers-starves.md)
+- [Money moves after a restore has ended](money-moves-after-a-restore-has-ended.md)
+- [After a refused transaction, Predis got other keys' values](multi-shifts-predis-replies.md)
+- [Peers' notices held up a host's status](notices-hold-up-the-status.md)
+- [`ONCE` never repeats a pending reply](once-never-repeats-a-pending-reply.md)
+- [One contained recursion ended the check](one-contained-recursion-ends-the-check.md)
+- [One cut link made two machines repair each other](one-cut-link-makes-two-rival-repairs.md)
+- [One overlooked record voids a migration's field](one-overlooked-record-voids-a-migrations-field.md)
+- [One `TIME` closes the way back to 0.4.0](one-time-command-closes-the-way-back-to-0-4-0.md)
+- [`FCALL outcome` did not give the reply of a `SETNX` that was spelt with `FCALL`](outcome-of-a-nested-setnx-is-not-its-reply.md)
+- [`--redact` left recorded values in the reasons of gaps](redact-leaves-values-in-a-gaps-reason.md)
+- [redis-rb applied a write twice through the proxy](redis-rb-doubles-a-write-through-the-proxy.md)
+- [Remembered lists keep a follower from its snapshot](remembered-lists-keep-a-follower-from-its-snapshot.md)
+- [Removing a dead machine left a gap for good](removing-a-dead-machine-leaves-a-gap-for-good.md)
+- [During a move, `replace` called a serving majority fenced](replace-calls-a-serving-majority-fenced.md)
+- [During a move, `replace` fenced a group's only copy](replace-during-a-move-fences-the-only-copy.md)
+- [A machine that was replaced from another folder got an old memory budget](replace-from-another-folder-brings-back-an-old-memory-budget.md)
+- [Requests pass alarms that set further alarms](requests-pass-alarms-that-set-further-alarms.md)
+- [`resize` found no room where there was some](resize-finds-no-room-where-there-is-some.md)
+- [`resize` said that it had rebuilt a plain node, which never ran again](resize-says-it-rebuilt-a-plain-node-that-never-runs-again.md)
+- [A `Resolve` in another group answered nobody](resolve-in-another-group-answers-nobody.md)
+- [Restored alarms ring with a later time](restored-alarms-ring-with-a-later-time.md)
+- [Retrying queued debits passes the memory budget](retrying-queued-debits-passes-the-memory-budget.md)
+- [`rotate certificate --revert` locked clients out of a machine that had joined](reverting-a-certificate-locks-clients-out-of-a-joined-machine.md)
+- [The manual said that rueidis needs no setting for the proxy](rueidis-cannot-use-the-proxy-with-its-defaults.md)
+- [On SIGTERM, the proxy dropped the replies of a client that never fell silent](sigterm-drops-the-replies-of-a-busy-client.md)
+- [SIGTERM of the proxy made redis-py apply pipelines twice](sigterm-of-the-proxy-doubles-redis-py-pipelines.md)
+- [`simulate` passed the manual's mistaken shop](simulate-passes-a-machine-that-breaks-its-invariant.md)
+- [Slow readers made the proxy buffer gigabytes](slow-readers-take-the-proxy-past-its-512-mib.md)
+- [`split` did not see what a letter says](split-does-not-see-what-a-letter-says.md)
+- [Transfers to a group that was down held up those to healthy groups](stalled-transfers-hold-up-healthy-ones-at-the-proxy.md)
+- [`build` did not judge the states between alarms](states-between-alarms-are-not-judged.md)
+- [`SumOver` on a large table ends the check](sumover-on-a-large-table-ends-the-check.md)
+- [The model waited for locks of other slots](the-model-waits-for-locks-of-other-slots.md)
+- [A user's programs inherited root's environment](the-owners-programs-inherit-roots-environment.md)
+- [The payer's time erases a payee in another group](the-payers-time-erases-a-payee-in-another-group.md)
+- [The proxy admitted a password that had ended](the-proxy-admits-a-password-that-has-ended.md)
+- [The proxy dropped the values of pipelined `GETDEL`s](the-proxy-drops-the-values-of-pipelined-getdels.md)
+- [The proxy failed a slow reader's commands](the-proxy-fails-a-slow-readers-commands.md)
+- [The proxy overwrote a declared command's own id](the-proxy-overwrites-a-declared-commands-own-id.md)
+- [The proxy refused an `MSET` of 1,024 pairs](the-proxy-refuses-an-mset-of-1024-pairs.md)
+- [The proxy resent a write whose id had ended](the-proxy-resends-a-write-whose-id-has-lapsed.md)
+- [The proxy resent any declared command that wraps a write](the-proxy-resends-any-command-that-wraps-a-write.md)
+- [Transfers fill a full group's disks and stop it](transfers-fill-a-full-groups-disks-and-stop-it.md)
+- [`trust` of sealed hosts compared no messages](trust-of-sealed-hosts-lists-no-doubts.md)
+- [`Try` compiled an assertion about a mailbox](try-compiles-an-assertion-about-all-messages.md)
+- [`Try` did not contain a value of the wrong kind](try-does-not-contain-an-append-to-a-null.md)
+- [Under `Try`, a choice from a large range always failed](try-fails-a-choice-from-a-large-range.md)
+- [`Try` kept half of a simultaneous assignment](try-makes-half-of-a-simultaneous-assignment.md)
+- [A block that set the flag of its `Try` was cut short on nodes](try-skips-the-rest-of-a-block-that-sets-its-flag.md)
+- [At `TRYAGAIN`, libraries resent a write past a later one, or a whole pipeline](tryagain-lets-a-resent-write-undo-a-later-one.md)
+- [`TRYAGAIN` made go-redis repeat a pipeline's other writes](tryagain-makes-go-redis-repeat-a-pipelines-writes.md)
+- [Of two restores of one file, one is refused for other data](two-restores-see-each-other-half-way.md)
+- [`upgrade` calls a renaming in the bank unsafe](upgrade-calls-a-renaming-in-the-bank-unsafe.md)
+- [`upgrade` ignores SIGTERM during its search](upgrade-ignores-sigterm-during-its-search.md)
+- [`upgrade` passed a wrong migration if the client kept its connection](upgrade-passes-a-wrong-migration-if-the-client-keeps-its-conn.md)
+- [`values` of sequences stopped a client's node](values-of-sequences-stop-a-client-node-at-any-request.md)
+- [`values` widened every choice of its name](values-widen-every-choice-of-that-name.md)
+- [`verify` passed groups that nobody had checked](verify-passes-groups-whose-checking-is-off.md)
+- [Through the proxy, one pipeline of large reads times out other clients](large-reads-time-out-the-proxys-other-clients.md)
 
 ### The language and its meaning
 
@@ -586,7 +782,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 - [After a reversal, a transfer gets another's reply](a-reversal-swaps-the-replies-of-transfers.md)
 - [After `trust`, a forgotten settle counts for another transfer](a-forgotten-settle-counts-for-another-transfer.md)
-- [A command reads a string of another slot as absent](a-string-of-another-slot-reads-as-absent.md)
 - [Copies of the schema leave a tiny disk no room for data](schemas-leave-a-tiny-disk-no-room.md)
 - [`build` passed a store whose snapshots left a variable out](snapshots-leave-a-variable-out.md)
 - [`verify` fails a simulated run of the store at a leader's early state](a-simulated-run-fails-at-a-stale-leader.md)

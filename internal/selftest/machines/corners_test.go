@@ -71,6 +71,9 @@ func TestTheCornersOfIdsAndTransfers(t *testing.T) {
 		"an id whose place is taken runs once": `LET taken == [empty EXCEPT !.rows = PlaceFor("y") :> Then(empty, Add("x", "1")).rows[PlaceFor("x")]]
 			after == Then(taken, Add("y", "5"))
 			IN Do(after, Add("y", "5")) = [state |-> after, reply |-> Number(5)] /\ after.rows[PlaceFor("y")] = taken.rows[PlaceFor("y")]`,
+		"a transfer that may be tried again leaves another's id": `LET place == IdPlace(Request("transfer", Tail(Pay("{a}b", "1"))))
+			taken == [rich EXCEPT !.rows = place :> Then(empty, Add("x", "1")).rows[PlaceFor("x")], !.lacks = {"_room"}]
+			IN Do(taken, Pay("{a}b", "1")) = [state |-> taken, reply |-> OutOfMemory]`,
 		"an id of 0.5.0 counts":  `Do(New(Then(Old(empty), Add("x", "1"))), Add("x", "1")).reply = Number(1)`,
 		"an id counts for 0.5.0": `Do(Old(Then(empty, Add("x", "1"))), Add("x", "1")).reply = Number(1)`,
 		"large replies go within two more lifetimes": `LET s == Then(larger, <<"once", "k", "z", "1", "getex", "k", "", "", "", "", "">>)
