@@ -58,6 +58,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [restore refuses a copy of the folder from before an upgrade (minor)](restore-refuses-an-earlier-copy-of-the-folder.md)
 - [The new tool cannot restore into a cluster of 0.5.0 (new in a5ed5cce)](the-new-tool-cannot-restore-into-0-5-0.md)
 - [A map with two nodes of one group can count it twice](two-masters-count-a-group-twice.md)
+- [A new timed command is called an edit](a-new-timed-command-is-called-an-edit.md)
 
 ## Limits that no fix can remove
 

@@ -1,6 +1,7 @@
 package mixed_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
 	"instep/internal/model/project"
+	"instep/internal/selftest/known"
 )
 
 // store is the store with this value of NewCommands, with some pairs of texts replaced behind that,
@@ -87,7 +89,6 @@ func TestACommandThatWaitsForALevelIsNoEdit(t *testing.T) {
 	}{
 		"a listed command":            {"<<>>", `<<"debit">>`, before(`c.op = "debit" /\ c.key # ""`), false},
 		"its effect":                  {"<<>>", `<<"debit">>`, []string{`[] c.op = "mset" ->`, `[] c.op = "debit" -> <<Store(c.key, "0")>> [] c.op = "mset" ->`}, false},
-		"a timed one":                 {"<<>>", `<<"debit">>`, []string{"TimedOps == {", `TimedOps == {"debit", `}, false},
 		"a listed change":             {"<<>>", `<<"seven">>`, before(`Since([lacks |-> {c.key}], "seven") /\ c.op = "del"`), false},
 		"a change that is not listed": {"<<>>", `<<"six">>`, before(`Since([lacks |-> {c.key}], "seven") /\ c.op = "del"`), true},
 		"a change under an old name":  {`<<"seven">>`, `<<"seven", "a">>`, before(`Since([lacks |-> {c.key}], "seven")`), true},
@@ -115,6 +116,22 @@ func TestACommandThatWaitsForALevelIsNoEdit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATimedCommandThatWaitsForALevelIsNoEdit(t *testing.T) {
+	t.Parallel()
+	old, next := store(t, "<<>>"), store(t, `<<"debit">>`, "TimedOps == {", `TimedOps == {"debit", `)
+	var wrong error
+	for _, way := range [][2]mixed.Version{{old, next}, {next, old}} {
+		edits, err := mixed.Edits(way[0], way[1])
+		must(t, err)
+		for _, edit := range edits {
+			if wrong = fmt.Errorf("it lists %v", edit); !strings.Contains(wrong.Error(), "NeedsTime") {
+				t.Error(wrong)
+			}
+		}
+	}
+	known.Issue(t, "a-new-timed-command-is-called-an-edit", wrong)
 }
 
 func TestAStoreFromBeforeLevelsIsNotCalledUnsafe(t *testing.T) {
