@@ -28,8 +28,7 @@ func (r *Result) gateApart(ctx context.Context, o Options) error {
 	library := o
 	library.Project = libraryOf(o.Project)
 	machine := o
-	machine.Project = new(*o.Project)
-	machine.Project.Checks = slices.DeleteFunc(slices.Clone(o.Project.Checks), func(c project.Check) bool { return c.Sampled })
+	machine.Project = machineOf(o.Project)
 	if err := r.sameAsModels(machine, false); err != nil {
 		return err
 	}
@@ -48,6 +47,13 @@ func (r *Result) gateApart(ctx context.Context, o Options) error {
 		return err
 	}
 	return r.gateLibrary(ctx, library)
+}
+
+// machineOf is a design without the checks of its library.
+func machineOf(p *project.Project) *project.Project {
+	machine := *p
+	machine.Checks = slices.DeleteFunc(slices.Clone(p.Checks), func(c project.Check) bool { return c.Sampled })
+	return &machine
 }
 
 // libraryOf is a design with only the checks of its library.
@@ -106,9 +112,17 @@ func (o *Options) groupSize() string {
 	return cmp.Or(o.Constants[o.Project.Replicas], o.Project.Constants[o.Project.Replicas])
 }
 
-// LibraryIsStamped reports whether a design that waives nothing of its own would skip its library's gate.
-func LibraryIsStamped(p *project.Project) bool {
-	o := Options{Project: libraryOf(p)}
+// LibraryIsStamped reports whether a design would skip its library's gate. Its machine's checks show which waivers are
+// the machine's own, so those of them that are not stamped run for as long as ctx lets them.
+func LibraryIsStamped(ctx context.Context, p *project.Project) bool {
+	o, machine := Options{Project: libraryOf(p)}, Options{Project: machineOf(p)}
+	report, err := requireChecks(ctx, machine)
+	if err != nil {
+		return false
+	}
+	if o.Project.Waivers, err = coverMachine(context.WithoutCancel(ctx), report, machine); err != nil {
+		return false
+	}
 	key, err := libraryKey(o)
 	sizes, _ := stamp.OpenPasses[[]string](p, LibraryStampName, []string{key}).Get(key)
 	return err == nil && slices.Contains(sizes, o.groupSize())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"instep/internal/model/project"
@@ -26,6 +27,9 @@ func TestTheLibrarysStampLapsesWithTheLibraryAlone(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		// A build has used up the machine's own waivers by then.
+		own, _ := os.ReadFile(filepath.Join("../../../designs", design, project.FileName)) // it has just been copied
+		p.Waivers = slices.DeleteFunc(p.Waivers, func(w project.Waiver) bool { return design != "replication" && bytes.Contains(own, []byte(w.Name)) })
 		key, err := libraryKey(Options{Project: libraryOf(p)})
 		if err != nil {
 			t.Fatal(err)

@@ -35,7 +35,7 @@ func TestAStringOfAnotherSlotIsNotRead(t *testing.T) {
 		design *project.Project
 		want   string
 	}{
-		"a fixed key":      {opening(t, `"b" \in DOMAIN s.strings`), `Commands.tla:13:.*reads the string 'b'.*declare.*OPEN {k}`},
+		"a fixed key":      {opening(t, `"b" \in DOMAIN s.strings`), `Commands.tla:14:.*reads the string 'b'.*declare.*OPEN {k}`},
 		"its absence":      {opening(t, `"opening" \o " hours" \notin DOMAIN s.strings`), `reads the string 'opening hours'.*OPEN {k}`},
 		"all keys":         {opening(t, `DOMAIN s.strings # {}`), `depends on strings of other slots.*OPEN {k}`},
 		"an argument":      {peeking(t, "PEEK key:key other", "LookupString(s, c.args[1])"), `reads the string '1'.*PEEK {k} 1`},

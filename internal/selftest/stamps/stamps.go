@@ -27,7 +27,7 @@ func Stale(p *project.Project) (names []string, err error) {
 			names = append(names, filepath.Base(run.Config))
 		}
 	}
-	if !build.LibraryIsStamped(p) {
+	if !build.LibraryIsStamped(ctx, p) {
 		names = append(names, build.LibraryStampName)
 	}
 	if split.Gate(ctx, p, split.Options{}) != nil {
