@@ -35,8 +35,9 @@ func stampsAreStale(t *testing.T) bool {
 }
 
 func TestTheDemo(t *testing.T) {
+	areStale := stampsAreStale(t) // before any parallel test, since it keeps this process so busy that their clients starve
 	t.Parallel()
-	if stampsAreStale(t) {
+	if areStale {
 		t.Skip("the store's stamps are stale, so the demo would run all its checks; .ci/run requires fresh ones")
 	}
 	var out, said bytes.Buffer
