@@ -11,3 +11,5 @@ That was read from the code of the first nine. The present five have not been re
 **Open.** Passing such an argument lazily, as recursive operators get theirs, is untried.
 
 **Test.** That test names the five methods, and holds all others to the limit.
+
+**Since then.** The fixes after 0.5.0 made it worse. `Attempt` has 4,760 lines, and four more methods pass the limit: `takeOne`, `screen` and their copies, with 259 to 406. The test lists those too.

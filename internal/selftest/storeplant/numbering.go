@@ -44,7 +44,7 @@ var numbering = []Plant{
 	},
 	{
 		Name:   "session-outlives-a-restore",
-		Edits:  []Edit{{"loaded |-> 0]; EndSessions();", "loaded |-> 0];"}},
+		Edits:  []Edit{{"loaded |-> 0];\n            EndSessions();", "loaded |-> 0];"}},
 		Config: "numbers.cfg",
 	},
 	{

@@ -29,7 +29,7 @@ var assorted = []Plant{
 	},
 	{
 		Name:   "hold-outlives-its-term",
-		Edits:  []Edit{{"claims := <<>>;\n        InheritBackup();", "claims := <<>>;"}},
+		Edits:  []Edit{{"bulky := 0;\n        InheritBackup();", "bulky := 0;"}},
 		Config: "hold.cfg",
 	},
 	{
@@ -137,7 +137,7 @@ var assorted = []Plant{
 	},
 	{
 		Name:   "snapshot-keeps-a-dropped-row",
-		Edits:  []Edit{{"rows := RemoveAll(rows, m.goneRows);", ""}},
+		Edits:  []Edit{{"TakeRows(m.changedRows, m.goneRows);", "TakeRows(m.changedRows, {});"}},
 		Config: "links.cfg",
 	},
 	{
