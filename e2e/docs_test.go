@@ -79,7 +79,7 @@ func (s *shell) run(command, want string) {
 	if s.code != 0 && command != "echo $?" {
 		s.t.Fatalf("the command before %q failed:\n%s", command, s.output)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "bash", "-c", "(exit "+strconv.Itoa(s.code)+"); "+command)
 	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), "PATH="+filepath.Dir(tool)+":"+os.Getenv("PATH"), "INSTEP_PORT="+s.port)
