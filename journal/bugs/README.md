@@ -59,6 +59,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The new tool cannot restore into a cluster of 0.5.0 (new in a5ed5cce)](the-new-tool-cannot-restore-into-0-5-0.md)
 - [A map with two nodes of one group can count it twice](two-masters-count-a-group-twice.md)
 - [A new timed command is called an edit](a-new-timed-command-is-called-an-edit.md)
+- [A simulated run fails `LeadersHoldCommits` at a node's start](a-simulated-run-fails-at-a-start.md)
 
 ## Limits that no fix can remove
 
