@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/machine"
@@ -29,7 +30,7 @@ func TestReplaceRefusesTheRunningSourceOfAMove(t *testing.T) {
 	f.must(err)
 	f.eventually("the source has packed its node, and runs again", func() bool {
 		report, err := client.Status(t.Context(), 0)
-		return err == nil && len(report.Nodes) == 0
+		return err == nil && report.State == "" && len(report.Nodes) == 0
 	})
 	f.requireSaid(f.instep("replace", "m1=127.0.0.8").ends(2), "writes that no other has")
 	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
@@ -37,6 +38,29 @@ func TestReplaceRefusesTheRunningSourceOfAMove(t *testing.T) {
 	if got := f.take(); got != "2" {
 		t.Errorf("the second ticket is %s", got)
 	}
+}
+
+// duringRestart runs a command whose first calls find a machine's host down.
+func (f *fleet) duringRestart(name string, args ...string) *process {
+	host := f.open(name).HostsOf(name)[0]
+	f.signal(name, machine.SupervisorLock(name), syscall.SIGSTOP)
+	f.eventually("the host has stopped", func() bool { return !f.signal(name, machine.HostLock(host), syscall.SIGTERM) })
+	p := f.instep(args...)
+	select {
+	case <-p.exited:
+	case <-time.After(time.Second):
+	}
+	f.signal(name, machine.SupervisorLock(name), syscall.SIGCONT)
+	return p
+}
+
+func TestCommandsTakeNoRestartForADeath(t *testing.T) {
+	t.Parallel()
+	f := found(t, "tickets", 2, "groups = 2")
+	f.join("m3")
+	f.requireSaid(f.duringRestart("m1", "replace", "m1=127.0.0.8").ends(2), "writes that no other has")
+	f.awaitWhole()
+	f.duringRestart("m1", "resize", "--add", "m3", "--remove", "m2").ends(0)
 }
 
 func TestAResizeWhosePlanWasDroppedIsNotFinished(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"instep/internal/engine/process/machine"
 	"instep/internal/front/diag"
 )
 
@@ -35,6 +36,15 @@ func (f *Folder) findLost(ctx context.Context, hosts []int, patience time.Durati
 		f.admin.GiveUp(host)
 	}
 	return lost, s, err
+}
+
+// outlastRestarts repeats a step for as long as too few hosts confirm it, up to lostAfter. Hosts restart by themselves, as after a move.
+func outlastRestarts(ctx context.Context, step func() error) error {
+	for end := time.Now().Add(lostAfter); ; {
+		if err := step(); !errors.Is(err, ErrUnconfirmed) || time.Now().After(end) || machine.Sleep(ctx, turnPause) != nil {
+			return err
+		}
+	}
 }
 
 // passOverHung begins a command on several machines. A host that hangs takes connections, so each call would wait its whole time for it.

@@ -233,11 +233,13 @@ func (f *Folder) refuseLiveMajority(ctx context.Context, leaving []int) error {
 	}
 	slices.Sort(doubtful)
 	doubtful = slices.Compact(doubtful)
-	silent := admin.Each(doubtful, func(host int) error {
-		_, err := f.admin.Status(ctx, host)
+	if len(doubtful) == 0 {
+		return nil
+	}
+	lost, _, err := f.findLost(ctx, doubtful, lostAfter) // a host is silent while it restarts, as the source of each move does
+	if err != nil {
 		return err
-	})
-	if running := slices.DeleteFunc(doubtful, func(h int) bool { return silent[h] != nil }); len(running) > 0 {
+	} else if running := slices.DeleteFunc(doubtful, func(h int) bool { return lost[h] }); len(running) > 0 {
 		return fmt.Errorf("nothing was changed: these machines are a majority of a group, so they may hold writes that no other has, and not all have stopped (%s)\n"+
 			"    hint: replace fewer at a time, the dead ones first, and let each new one catch up", strings.Join(f.machinesOf(running), ", "))
 	}

@@ -23,16 +23,18 @@ const mostRivals = 200
 
 // revise changes the placement in the folder and on one host, from which it spreads. Most machines with nodes must first
 // have voted for that change, and for no rival. So commands that run at once take turns, and change may be called again.
-func (f *Folder) revise(ctx context.Context, change func(*deploy.Cluster) (*deploy.Cluster, error)) (err error) {
+func (f *Folder) revise(ctx context.Context, change func(*deploy.Cluster) (*deploy.Cluster, error)) error {
 	p := &proposer{Folder: f, change: change}
-	for try := range mostRivals {
-		if err = p.try(ctx); !isRivalry(err) {
-			return err
-		} else if err := machine.Sleep(ctx, rand.N(turnPause<<min(try, 3))); err != nil {
-			return err
+	return outlastRestarts(ctx, func() (err error) {
+		for try := range mostRivals {
+			if err = p.try(ctx); !isRivalry(err) {
+				return err
+			} else if err := machine.Sleep(ctx, rand.N(turnPause<<min(try, 3))); err != nil {
+				return err
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
 func isRivalry(err error) bool {
