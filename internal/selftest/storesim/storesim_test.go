@@ -15,7 +15,6 @@ import (
 
 	"instep/internal/compile/build"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 	"instep/internal/selftest/storeplant"
 )
 
@@ -103,16 +102,7 @@ func TestStore(t *testing.T) {
 			binary := compile(t, replicas, storeplant.Plant{})
 			said, err := simulate(t, binary, *first, *seeds)
 			t.Log("\n" + said)
-			if replicas == 5 && *first <= 430 && 430 < *first+*seeds {
-				t.Run("seed 430", func(t *testing.T) {
-					if !strings.Contains(said, ": 1 failed") || !strings.Contains(said, "seed 430, ") || !strings.Contains(said, "LeadersHoldCommits is false") {
-						must(t, err)
-					}
-					known.Issue(t, "a-simulated-run-fails-at-a-start", err)
-				})
-			} else {
-				must(t, err)
-			}
+			must(t, err)
 			t.Run("lossless", func(t *testing.T) {
 				said, err := simulate(t, binary, *first, *seeds, "-lossless")
 				t.Log("\n" + said)

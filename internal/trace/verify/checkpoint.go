@@ -273,6 +273,7 @@ func (n *node) load(file record.CheckpointFile) bool {
 	n.started = true
 	n.from = file.Position
 	n.savedAt = p.First().Clock
+	n.mayBeEarly = p.First().Boot != nil && p.First().Boot.Salvaged && len(n.model.members) > 1
 	n.repeating = file.Position <= p.Repeated
 	n.resume(&b)
 	return true

@@ -114,6 +114,12 @@ func TestAShortCopyIsInNoCutWithLaterCheckpoints(t *testing.T) {
 	}
 }
 
+// A host that has stepped over damage has lost some steps of its clock, so its checkpoint seems older than it is.
+func TestACheckpointAfterDamageBlamesNoRightRun(t *testing.T) {
+	t.Parallel()
+	simulate(t, "rot").expect(verify.Options{Invariants: []string{"Level"}}, verify.Gaps)
+}
+
 // afterMarkedTail checks a run in which a power cut takes events of host 1 that a follower has marked.
 // The scenario before is that run up to the power cut.
 func (r *recorded) afterMarkedTail(before, invariant string) *verify.Result {

@@ -108,7 +108,7 @@ type finding struct {
 	failures map[uint64]*Failure // by the first births of those runs
 	mover    *node               // whose event is the cut's last
 	clock    uint64              // of that
-	unknown  *node               // one of which the check had no state, if any
+	unknown  *node               // one of which the check had no state, or none with a sure clock, if any
 	broken   *broken             // nil if it is that event which broke the invariant
 
 	// These are set for one at a step.
@@ -127,7 +127,7 @@ func (g *group) find(v *views, nodes []*node, text string, earlier []*finding) *
 		return nil
 	}
 	f := &finding{text: text, born: v.born, failures: map[uint64]*Failure{}, mover: g.mover, clock: g.mover.item.Clock}
-	if at := slices.IndexFunc(nodes, func(n *node) bool { return !n.started }); at >= 0 {
+	if at := slices.IndexFunc(nodes, func(n *node) bool { return !n.started || n.mayBeEarly }); at >= 0 {
 		f.unknown = nodes[at]
 	}
 	for i := range violations {

@@ -17,6 +17,9 @@ type origin struct {
 	isLate  bool  // the replay did not begin with the node's first event
 	// savedAt is the clock of the checkpoint at which it began instead, or less until the log has been read up to that.
 	savedAt uint64
+	// mayBeEarly says that the state may be from later than its clock. Blocks store only how far the clock has moved,
+	// so a host that has stepped over damage may be behind its own past until it hears from another.
+	mayBeEarly bool
 	// hasSavedReads says that the reads before that have yet to be noted, and isUnmarked that no mark has them all.
 	hasSavedReads, isUnmarked bool
 	// repeating says that this check has replayed the current event before, in another part. It is run only for the

@@ -234,6 +234,7 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 		if from.Jump {
 			in.expected = position{from.Nonce, from.Seq}
 		}
+		n.mayBeEarly = n.mayBeEarly && from.Sender == n.index
 		if n.isNoted() {
 			in.reads = append(in.reads, receipt{position: in.expected, digest: digest, reader: n.model, at: n.now()})
 			n.noteAccess(path{box, from.Sender, from.Lane}, in.expected, true)

@@ -35,6 +35,11 @@ func restarted(t *testing.T, folder, witness string, needs wal.Need, blocks ...[
 
 // during opens a log, uses it and closes it.
 func during(t *testing.T, folder, witness string, needs wal.Need, use func(*wal.Log) error) error {
+	return duringWith(t, []record.NodeID{{}}, folder, witness, needs, use)
+}
+
+// duringWith is during for a host with these nodes.
+func duringWith(t *testing.T, nodes []record.NodeID, folder, witness string, needs wal.Need, use func(*wal.Log) error) error {
 	disk, err := wal.OpenDir(folder, witness)
 	if err != nil {
 		t.Fatal(err)
@@ -46,7 +51,7 @@ func during(t *testing.T, folder, witness string, needs wal.Need, use func(*wal.
 	}
 	defer func() { _ = receipt.Close() }()
 	l, _, err := wal.Open(wal.Config{
-		Disk: disk, Receipt: receipt, Needs: needs, Schema: &schema.Schema{}, Identity: record.Identity{Log: rand.Uint64(), Nodes: []record.NodeID{{}}},
+		Disk: disk, Receipt: receipt, Needs: needs, Schema: &schema.Schema{}, Identity: record.Identity{Log: rand.Uint64(), Nodes: nodes},
 		Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: rand.Uint64,
 	}, new(restored))
 	if err != nil {
@@ -292,5 +297,41 @@ func TestNoBlockIsWrittenThatCannotBeRead(t *testing.T) {
 	t.Chdir(t.TempDir())
 	if rebooted(t, "data", wal.Need{}, make([]byte, record.MaxBlock)) == nil {
 		t.Error("it was flushed")
+	}
+}
+
+func TestTheClockDoesNotGoBackAtAHole(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const last = 5000
+	nodes := []record.NodeID{{}, {Group: 1}} // recovery steps over damage only beside a second node
+	err := duringWith(t, nodes, "data", "witness", wal.Need{}, func(l *wal.Log) (err error) {
+		for i, events := range []string{"first", "rotten", "third", "fourth", "fifth"} {
+			l.Begin(uint64(i+1) * last / 5)
+			l.Add(0, []byte(events))
+			err = errors.Join(err, l.End(), l.Flush())
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := filepath.Glob("data/*")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		if err = errors.Join(err, os.WriteFile(file, bytes.ReplaceAll(content, []byte("rotten"), []byte("Rotten")), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err = duringWith(t, nodes, "data", "another-witness", wal.Need{}, func(l *wal.Log) error {
+		if l.Clock() != last {
+			t.Errorf("the log goes on from the clock %d, and had come to %d", l.Clock(), last)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

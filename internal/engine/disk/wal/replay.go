@@ -124,6 +124,9 @@ func (r *recovery) replayBlock(in *record.Reader) error {
 		r.enterSegment(in.Segment)
 	}
 	r.compareReceipt(&in.Block)
+	if w := r.receipted; w != nil && in.Place == w.Place {
+		in.Clock = max(in.Clock, w.Clock) // a hole has taken its blocks' steps of the clock with it
+	}
 	for _, c := range in.Chunks {
 		n := &r.rebuilt[c.Slot]
 		if n.doubted {

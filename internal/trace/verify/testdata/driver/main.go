@@ -25,6 +25,7 @@ import (
 	"instep/designs/relay"
 	"instep/designs/zoo"
 	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
 	"instep/internal/engine/network/netio"
@@ -86,7 +87,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		options.Retain = 4 << 20
 	case "trimmed", "wipe-trimmed", "down-long", "apart-long":
 		options.Retain = 640 << 10
-	case "groups":
+	case "groups", "rot":
 		plan.Groups = 4
 	case "relay", "relay-long", "relay-before", "relay-fenced-before", "relay-wipe", "relay-power", "relay-rollback":
 		design, plan.Groups, plan.Layout, plan.Hosts = relay.Design, 2, deploy.NodeLayout, 0
@@ -215,6 +216,15 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		c.Cut(1, 0, true)
 		c.Cut(1, 2, true)
 		c.Run(map[string]time.Duration{"apart": 2 * time.Second, "apart-long": 30 * time.Second}[scenario])
+	case "rot":
+		// The logs' clocks get ahead of the time of day, at which a restarted host begins.
+		for _, percent := range []int{1000, 100} {
+			for _, m := range c.Machines {
+				m.Skew(percent)
+			}
+			pass()
+		}
+		restart(second, func() { second.Kill(); rotFrames(second.Disk) })
 	case "power-down":
 		second.PowerCut()
 		c.Run(2 * time.Second)
@@ -388,6 +398,24 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		check(c.Err)
 	}
 	return file, c
+}
+
+// rotFrames damages every third block of the last segment, but none of their chunks, and not the first or last blocks.
+func rotFrames(d *sim.Disk) {
+	folder, err := record.List(d)
+	check(err)
+	s := folder.Segments[len(folder.Segments)-1]
+	var kinds []int64
+	in := folder.Read(s.Start.Position)
+	for in.Next() {
+		if in.Kind == record.KindEvents {
+			kinds = append(kinds, in.Start-s.Start.Position+13) // the byte after the frame
+		}
+	}
+	in.Close()
+	for i := 30; i < len(kinds)-30; i += 3 {
+		d.Rot(record.SegmentName(s.Number), kinds[i])
+	}
 }
 
 func main() {
