@@ -59,7 +59,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The new tool cannot restore into a cluster of 0.5.0 (new in a5ed5cce)](the-new-tool-cannot-restore-into-0-5-0.md)
 - [A map with two nodes of one group can count it twice](two-masters-count-a-group-twice.md)
 - [A new timed command is called an edit](a-new-timed-command-is-called-an-edit.md)
-- [A simulated run fails `LeadersHoldCommits` at a node's start](a-simulated-run-fails-at-a-start.md)
 
 ## Limits that no fix can remove
 
@@ -71,6 +70,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [After damage to a log, `verify` can fail a right run](a-simulated-run-fails-at-a-start.md)
 - [A backup leaves out a variable added to the library](a-backup-leaves-out-a-variable-added-to-the-library.md)
 - [A box that gains a reader has lost its messages](a-box-that-gains-a-reader-has-lost-its-messages.md)
 - [One broken connection ended a restart as bad input](a-broken-connection-ends-a-restart-as-bad-input.md)
