@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -81,10 +82,13 @@ func (p plantedTool) up(t *testing.T, source string, flags ...string) *cluster {
 // requireCaught requires that the running checker fails the run, and that verify then does for this reason.
 func (p plantedTool) requireCaught(t *testing.T, c *cluster, reason string) {
 	t.Helper()
-	eventually(t, "the running checker failed the run", func() bool {
-		said, _ := exec.Command(string(p), "status", "--dir", c.Dir).Output()
-		return strings.Contains(string(said), "verdict so far: fail")
+	began := time.Now()
+	v := c.awaitVerdict("the running checker failed the run", func(v soFar) bool {
+		return v.Result == "fail" || v.Behind >= 0 && v.Behind < (time.Since(began)-patience).Seconds()
 	})
+	if v.Result != "fail" {
+		t.Fatalf("the checker has judged the %v after the mistake, and its verdict is %+v", patience, v)
+	}
 	instep(t, 0, "down", "--dir", c.Dir)
 	p.expect(t, 1, reason, "verify", "--dir", c.Dir)
 }
