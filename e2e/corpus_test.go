@@ -329,7 +329,7 @@ func TestReadsThatAwaitTheirSenderKeepTheirMailboxes(t *testing.T) {
 	c.kill(0)
 	_, err := m.StartChecker("")
 	must(t, err)
-	eventually(t, "the checker saved reads that it had not judged", func() bool {
+	c.awaitVerdict("the checker saved reads that it had not judged", func(soFar) bool {
 		marks, _ := os.ReadFile(filepath.Join(c.Dir, "checked.json"))
 		return strings.Contains(string(marks), `"owed"`)
 	})
