@@ -70,6 +70,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [A node that died before an upgrade excused invariants for good](a-dead-node-excuses-invariants-for-good.md)
 - [A test gave 30 seconds to a checker that gives way to all else](a-test-timed-a-checker-that-gives-way.md)
 - [After damage to a log, `verify` can fail a right run](a-simulated-run-fails-at-a-start.md)
 - [A backup leaves out a variable added to the library](a-backup-leaves-out-a-variable-added-to-the-library.md)

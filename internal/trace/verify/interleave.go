@@ -238,6 +238,7 @@ func (g *group) testWhole(v *views, nodes []*node, inv *invariant) {
 		g.testUndue(v.cuts[0], inv.text)
 		return
 	}
+	g.testSpared(v.cuts[0], inv.text)
 	if f := g.find(v, nodes, inv.text, in.findings); f != nil {
 		f.invariant, f.isVouched = inv, g.mover.isVouched()
 		for _, n := range nodes {

@@ -99,6 +99,17 @@ func TestAnInvariantThatAsksInMixedModelIsJudgedOnMixedCuts(t *testing.T) {
 	}
 }
 
+// Node 0 has died before the upgrade, so the cuts stay mixed for good.
+func TestADeadNodeOfTheOldVersionExcusesNoInvariantForGood(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "upgrade-stalled")
+	r.edit("Level ==", "InMixedModel == FALSE\nLevel ==")
+	r.next = r.design
+	late := r.lastN(2) - 10
+	r.expect(asking(`InMixedModel \/ `+never(2, late)), verify.Gaps, "does not hold of the others")
+	r.expect(asking(`InMixedModel \/ `+never(2, 2*late)), verify.Pass)
+}
+
 // Node 2 runs each version in turn, beside a first node of the same or of the other.
 func TestMemosFollowNodesOfAnotherVersion(t *testing.T) {
 	t.Parallel()

@@ -199,6 +199,13 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			isUpgraded[id] = true
 			restart(m, m.Stop)
 		}
+	case "upgrade-stalled":
+		first.Kill()
+		for id, m := range []*sim.Machine{second, third} {
+			isUpgraded[id+1] = true
+			restart(m, m.Stop)
+		}
+		c.Run(4 * time.Second)
 	case "reboots":
 		for _, m := range c.Machines[:2] {
 			restart(m, func() { m.Stop(); m.PowerCut() })
