@@ -69,6 +69,7 @@ type restoreCmd struct {
 	File string `path:"" arg:"" help:"A backup, or a file in its format."`
 	transferFlags
 	Migrations []string `placeholder:"NAME" help:"The migrations with forward or drop that the file's data has been through, in order, if the file does not say."`
+	From       []string `path:"" sep:"none" placeholder:"DESIGN" help:"The design that the file was taken from, if the file does not give the shapes of its tables."`
 }
 
 func (*restoreCmd) Help() string {
@@ -86,6 +87,9 @@ func (c *restoreCmd) Run(ctx context.Context, out *Output) error {
 		return errors.New("the cluster's design declares a backup, but no restore; see docs/backups.md")
 	}
 	options.Stated = c.Migrations
+	if options.StatedTables, err = cluster.ShapesOf(c.From); err != nil {
+		return err
+	}
 	result, err := deploy.AsOperator(c.File, func() (backup.Result, error) { return backup.Restore(ctx, c.File, options) })
 	if err != nil {
 		return out.transferError(err, advice)
@@ -121,14 +125,14 @@ func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Opti
 		return o, false, errors.New("the cluster's design declares no backup; see docs/backups.md")
 	}
 	port := report.Backup
-	o = backup.Options{Cluster: folder.Cluster, Port: port.Port, Holds: port.Holds,
+	o = backup.Options{Cluster: folder.Cluster, Port: port.Port, Holds: port.Holds, ClaimsTime: folder.ClaimsTime(ctx),
 		Patience: f.Timeout, Progress: out.Progress}
 	o.Migrations = func(ctx context.Context) ([]string, error) {
 		asking, cancel := context.WithTimeout(ctx, f.Timeout)
 		defer cancel()
 		return deploy.AsUser(func() ([]string, error) { return folder.Migrations(asking) })
 	}
-	if err := folder.DescribeData(ctx, report.Design, &o); err != nil { // a backup must be possible all the same
+	if err := folder.DescribeData(ctx, report, &o); err != nil { // a backup must be possible all the same
 		out.Progress("note: the shapes of the cluster's tables are not known: %v", err)
 	}
 	return o, port.Restores, nil

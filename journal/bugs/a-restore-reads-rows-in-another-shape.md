@@ -7,6 +7,6 @@
 **Cause.** Rows have no names of fields, and the file did not have the tables' shapes.
 
 **Fix.** The header has them as `tables`, and `restore` refuses a design that differs in a table of which the file has rows. The cluster's folder remembers the shapes of tables that its design lacks.
-A file of 0.5.0 has no shapes, so nothing can be compared. It is restored, and the tool says in which shape each table will be read.
+A file of 0.5.0 has no shapes, and [needs more](a-file-without-shapes-is-read-in-any.md).
 
 **Test.** `TestAFileThatDoesNotFitIsRefusedBeforeAnyGroupIsClaimed`, and `TestAClusterLearnsTheShapeOfRowsThatItHasNoTableFor`.

@@ -1,6 +1,12 @@
-# restore refuses a copy of the folder from before an upgrade (minor)
+# `restore` refuses a copy of the folder from before an upgrade
 
-**Found by** an independent tester (a model) of the fixes. It is open, and has no test yet.
-backups.md: "Both work from any copy of the cluster's folder". A file with one id, restored from a copy made before the last upgrade, gets "this folder does not know the design that the cluster runs". The tool of 0.5.0 restored the same file from the same copy. Seen once by hand; a script has those steps but was not itself run.
-**Cause.** cmd/instep/backup.go:131, internal/ops/backup/contents.go:113. By reading, `backup` from such a copy exits with 0 and writes no `tables`, so a later restore of that file makes no check of shapes.
-**A fix that is yet to be tried.** Ask a host for its design, or change the manual and refuse that backup for a design with tables.
+**Found by** an independent tester (a model) of the fixes.
+
+**How it shows.** A file with one id, restored from a copy that was made before the last upgrade, gets "this folder does not know the design that the cluster runs". The tool of 0.5.0 restored it.
+A backup from such a copy had no `tables`, so its restore compared no shapes.
+
+**Cause.** Both commands read the running design's sources from their own folder.
+
+**Fix.** If that lacks them, they read them from the host that reports the design, into a temporary folder. If that fails too, the backup is still written, and [its restore asks for the design](a-file-without-shapes-is-read-in-any.md).
+
+**Test.** `TestAFolderThatMissedAnUpgradeLearnsWhatTheDataMeans`.

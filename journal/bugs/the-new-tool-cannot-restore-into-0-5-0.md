@@ -1,10 +1,12 @@
-# The new tool cannot restore into a cluster of 0.5.0 (new in a5ed5cce)
+# The new tool cannot restore into a cluster of 0.5.0
 
-**Found by** an independent tester (a model) of the fixes. It is open, and has no test yet.
+**Found by** an independent tester (a model) of the fixes.
 
-- **Promise.** docs/backups.md: `restore` loads a backup into a running, empty cluster.
-- **Do.** Install the new tool, and restore into nodes that still run 0.5.0.
-- **Expected.** Restored, as by the old tool (the control). **Got.** Exit 2, `group 0: wrong number of arguments for 'backup.claim' command`.
-- **Cause.** internal/ops/backup/restore.go:226 sends `BACKUP.CLAIM run TIME t`, which 0.5.0 does not declare. By reading, nor does a design that declares its own claim without `time`.
-- **A fix that is yet to be tried.** Claim again without `TIME` after that error.
-- **How often.** In the probe that found it, and again with a script. The control was right.
+**How it shows.** Exit code 2, with `wrong number of arguments for 'backup.claim' command`.
+
+**Cause.** Since a5ed5cce the claim has `TIME t`, which hosts of 0.5.0 do not declare.
+
+**Fix.** A host's report says that it takes a time, and the tool sends one only if all do. A second claim after that error was the other option, but it would match an error's text.
+Such hosts [run a file's messages in 1970](a-restore-runs-messages-at-the-time-zero.md), and so does any group below level 56. So a file with messages is refused there before anything is loaded, and the hint is to upgrade the empty cluster.
+
+**Tests.** `TestAClaimHasATimeOnlyForHostsThatTakeOne` and `TestMessagesAreNotRestoredInto1970`.

@@ -13,7 +13,7 @@ import (
 func backupPort(d *node.Design) *admin.BackupPort {
 	for nth, res := range clientPorts(d) {
 		if declared := d.Declared.Ports[d.Schema.Resources[res].Name].Backup; declared != (declare.Backup{}) {
-			return &admin.BackupPort{Port: nth, Restores: declared.Restores(), Holds: declared.Holds()}
+			return &admin.BackupPort{Port: nth, Restores: declared.Restores(), Holds: declared.Holds(), ClaimsTime: true}
 		}
 	}
 	return nil

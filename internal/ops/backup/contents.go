@@ -105,32 +105,3 @@ func Survey(ctx context.Context, o Options) (Contents, error) {
 	})
 	return c, err
 }
-
-// requireFit refuses a file that the cluster's design would misread, or could load only in part.
-func (r *reader) requireFit(o Options) error {
-	if len(r.contents.Rows) == 0 && len(r.contents.Messages) == 0 {
-		return nil
-	} else if o.Abilities == nil {
-		return errors.New("this folder does not know the design that the cluster runs, so it cannot tell whether the file fits that\n" +
-			"    hint: use the folder from which the cluster was upgraded, or that of one of its machines")
-	}
-	const hint = "\n    hint: restore it into a cluster of the design that it was taken from"
-	if what := r.contents.Beyond(*o.Abilities); what != "" {
-		return fmt.Errorf("the file has %s, which the cluster's design does not know"+hint, what)
-	}
-	for _, table := range slices.Sorted(maps.Keys(r.contents.Rows)) {
-		if was, now := r.Tables[table], o.Tables[table]; was != "" && now != "" && was != now {
-			return fmt.Errorf("the file's table %q has the shape %s, and the cluster would read it as %s"+hint, table, was, now)
-		} else if was == "" && now != "" {
-			o.Progress("The file does not give the shape of its table %q, which will be read as %s.", table, now)
-		}
-	}
-	return nil
-}
-
-// strangeTables gives the shapes of the file's rows that the cluster has no table for.
-func (r *reader) strangeTables(known map[string]string) map[string]string {
-	strange := maps.Clone(r.Tables)
-	maps.DeleteFunc(strange, func(table, _ string) bool { return known[table] != "" || r.contents.Rows[table] == 0 })
-	return strange
-}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/runtime/data"
 )
@@ -20,9 +21,14 @@ func pack(words ...string) string {
 
 // fileWith has the string a, and a row or a message of that key. Its table "t" has the shape "old".
 func fileWith(t *testing.T, row, message string) string {
+	return shapedFile(t, map[string]string{"t": "old"}, row, message)
+}
+
+func shapedFile(t *testing.T, tables map[string]string, row, message string) string {
 	name := filepath.Join(t.TempDir(), "backup")
-	w, err := create(name, header{Tables: map[string]string{"t": "old"}})
+	w, err := create(name, header{Tables: tables, Created: time.Now()})
 	must(t, err)
+	w.time = time.Now().UnixMilli()
 	defer w.discard()
 	s, err := newSpool(t.TempDir())
 	must(t, err)
@@ -57,7 +63,7 @@ func TestAFileThatDoesNotFitIsRefusedBeforeAnyGroupIsClaimed(t *testing.T) {
 		`1 alarm with the op "due"`:      {row: pack(pack(alarmTable, "a", "due"), "1"), design: machine},
 		`1 message with the op "tipped"`: {message: pack("tipped", "a"), design: machine},
 		`table "t" has the shape old`:    {row: pack(pack("t", "a"), "1"), design: machine},
-		"does not know the design":       {row: pack(pack("t", "a"), "1")},
+		"could not be read":              {row: pack(pack("t", "a"), "1")},
 	} {
 		cluster := newFakeCluster(t)
 		cluster.Abilities, cluster.Tables = c.design, map[string]string{"t": "new"}

@@ -36,6 +36,10 @@ type Options struct {
 	// They are nil if that is not known.
 	Abilities *Abilities
 	Tables    map[string]string
+	// StatedTables gives the shapes of a file's rows, by the operator's word.
+	StatedTables map[string]string
+	// ClaimsTime says that the hosts take a time with a claim. UndatedMessages says that a group would run a file's messages in 1970.
+	ClaimsTime, UndatedMessages bool
 	// KeepTables makes the cluster remember further shapes.
 	KeepTables func(map[string]string) error
 	// Patience is how long a group may go without answering.

@@ -23,6 +23,7 @@ type reader struct {
 	file *os.File
 	size int64
 	header
+	isGuessed bool // the shapes of its tables are only those of the stock designs
 	// keys counts all records, and expiries those of them that only say when a key expires.
 	keys, expiries int64
 	messageCount   int64

@@ -56,6 +56,7 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 	r := &restorer{reader: file, groups: o.groups(), meter: m}
 	defer closeAll(r.groups)
 	result := Result{Keys: file.keys - file.expiries, Messages: file.messageCount, Bytes: file.size}
+	r.completeShapes(o.StatedTables)
 	if r.migrations, err = o.Migrations(ctx); err != nil {
 		return result, err
 	} else if err := r.requireMigrations(r.migrations, o.Stated); err != nil {
@@ -222,8 +223,12 @@ func (h header) epoch(now time.Time) int64 {
 func (r *restorer) claim(ctx context.Context) ([]int64, error) {
 	loaded := make([]int64, len(r.groups))
 	rejections := make([]error, len(r.groups))
+	words := []string{declare.ClaimCommand, r.run}
+	if r.groups[0].ClaimsTime {
+		words = withTime(words, r.firstTime())
+	}
 	err := each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
-		reply, err := g.ask(ctx, withTime([]string{declare.ClaimCommand, r.run}, r.firstTime())...)
+		reply, err := g.ask(ctx, words...)
 		if _, rejected := errors.AsType[rejection](err); rejected {
 			// The other claims go on, so that none comes after its cancellation.
 			rejections[g.id] = fmt.Errorf("group %d: %w", g.id, err)

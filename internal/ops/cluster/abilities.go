@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
 	"instep/internal/compile/build"
-	"instep/internal/engine/process/deploy"
 	"instep/internal/front/value"
 	"instep/internal/ops/backup"
 )
@@ -43,26 +41,4 @@ func textsOf(strings value.Value) []string {
 		texts = append(texts, s.Text())
 	}
 	return texts
-}
-
-// DescribeData tells a backup or a restore what the data of a version means. After an error, it has told nothing.
-func (f *Folder) DescribeData(ctx context.Context, hash string, o *backup.Options) error {
-	v, err := f.storedVersion(ctx, hash)
-	if err != nil {
-		return err
-	}
-	abilities, err := v.abilities()
-	if err != nil {
-		return err
-	}
-	tables, err := f.shapesUnder(v)
-	if err != nil {
-		return err
-	}
-	o.Abilities, o.Tables = &abilities[v.Schema.Level], tables
-	o.KeepTables = func(shapes map[string]string) error {
-		_, err := deploy.AsUser(func() (any, error) { return nil, f.noteShapes(shapes) })
-		return err
-	}
-	return nil
 }

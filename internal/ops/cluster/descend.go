@@ -37,7 +37,7 @@ func landingsBetween(source, target *version) ([]landing, error) {
 	if err := errors.Join(sourceErr, targetErr); err != nil {
 		return nil, err
 	}
-	return landingsOf(before, after), nil
+	return landingsOf(before, after), requireNoMaker(source, target, before, after)
 }
 
 // landingsOf takes both versions' abilities by level. Each edition of the library counts the added commands anew,
@@ -131,18 +131,20 @@ func (r *roller) requireNothingBeyond(ctx context.Context, a backup.Abilities) e
 	}
 }
 
-// requireNothingLeft is requireNothingBeyond for a cluster on this machine that is about to be stopped for a build, if it serves.
+// requireNothingLeft is requireNothingBeyond for a cluster on this machine that is about to be stopped for a build.
 func (f *Folder) requireNothingLeft(ctx context.Context, o Options, built *build.Result) error {
 	source, err := f.storedVersion(ctx, f.versions().Installed())
-	if err != nil || !source.IsOnLibrary() || !f.Status(ctx).isUp() {
-		return nil // a design that cannot be read, or cannot serve, must still be replaceable
+	if err != nil || !source.IsOnLibrary() {
+		return nil // a design that cannot be read must still be replaceable
+	} else if !f.Status(ctx).isUp() {
+		return f.requireEveryOp(ctx, o, built)
 	}
 	target, err := builtVersion(o, built)
 	if err != nil {
 		return err
 	}
 	landings, err := landingsBetween(source, target)
-	if len(landings) == 0 {
+	if err != nil || len(landings) == 0 {
 		return err
 	}
 	return newRoller(f, source, target, UpgradeOptions{Options: o}).requireNothingBeyond(ctx, landings[len(landings)-1].Abilities)

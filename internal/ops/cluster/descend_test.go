@@ -62,6 +62,25 @@ Step(s, c) ==
 	return must(project.Open(dir))
 }
 
+func versionOf(t *testing.T, design *project.Project) *version {
+	built := must(build.Source(t.Context(), build.Options{Project: design, Unchecked: true}))
+	return &version{Version: mixed.Version{Project: design, Schema: built.Schema}}
+}
+
+// rewritten replaces pairs of texts in a design's Commands.tla.
+func rewritten(t *testing.T, design *project.Project, pairs ...string) *project.Project {
+	name := design.Path("Commands.tla")
+	text := string(must(os.ReadFile(name)))
+	for pair := range slices.Chunk(pairs, 2) {
+		if !strings.Contains(text, pair[0]) {
+			t.Fatalf("the design lacks %q", pair[0])
+		}
+		text = strings.Replace(text, pair[0], pair[1], 1)
+	}
+	succeed(t, os.WriteFile(name, []byte(text), 0o600))
+	return must(project.Open(design.Dir))
+}
+
 func requireRefusal(t *testing.T, err error, want string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), want) {
@@ -160,10 +179,7 @@ func TestARefusedReversalDoesNotStopTime(t *testing.T) {
 
 func TestAChangeMayNotHaveTheNameOfAnOldOp(t *testing.T) {
 	t.Parallel()
-	compiled := func(design *project.Project) *version {
-		built := must(build.Source(t.Context(), build.Options{Project: design, Unchecked: true}))
-		return &version{Version: mixed.Version{Project: design, Schema: built.Schema}}
-	}
+	compiled := func(design *project.Project) *version { return versionOf(t, design) }
 	f := &Folder{}
 	f.Cluster = &deploy.Cluster{Ports: 8, Dir: t.TempDir()}
 	old := compiled(tipMachine(t, "", ""))

@@ -91,8 +91,7 @@ func commandConflict(source, target *version) (string, error) {
 		return "", err
 	}
 	return fmt.Sprintf("level %d stands for the added commands %q in the cluster's design, and for %q in this one\n"+
-		"    hint: keep each command in its place in NewCommands, and drop only the last ones, in an upgrade of their own;\n"+
-		"    a design of 0.5.0 with eight or more must set the constant FixEdition above their number", shared, before, after), nil
+		"    hint: keep each command in its place in NewCommands, and drop only the last ones, in an upgrade of their own", shared, before, after), nil
 }
 
 // keepCommands refuses to run two versions side by side that are known to have such a conflict.

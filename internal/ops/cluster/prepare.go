@@ -75,6 +75,9 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		if err = f.forgetFruitless(ctx); err == nil {
 			_, err = f.approveRestart(ctx, o, built)
 		}
+		if err == nil && !o.isApproved {
+			err = f.requireEveryOp(ctx, o, built)
+		}
 	}
 	if err == nil && built != nil {
 		err = f.install(ctx, o, built)

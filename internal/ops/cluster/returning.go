@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"path"
 	"slices"
 	"time"
 
@@ -158,18 +157,12 @@ func (f *Folder) fetchVersion(ctx context.Context, holder int, hash string) erro
 	}
 	files := mirror.FilesAt(ctx, f.admin, []int{holder})
 	there := new(deploy.Cluster) // its paths are relative
-	entries, err := fs.ReadDir(files, there.VersionDesign(hash))
+	design, err := designAt(files, hash)
 	read := func(name string) (content []byte) {
 		if err == nil {
 			content, err = fs.ReadFile(files, name)
 		}
 		return content
-	}
-	design := map[string][]byte{}
-	for _, e := range entries {
-		if !e.IsDir() {
-			design[e.Name()] = read(path.Join(there.VersionDesign(hash), e.Name()))
-		}
 	}
 	tool, binary := read(there.Tool()), read(there.VersionBinary(hash))
 	if err != nil {

@@ -45,19 +45,40 @@ func (f *Folder) shapesUnder(running *version) (map[string]string, error) {
 	if err := readShapes(f.Dir, shapes); err != nil || running.Project.Tables == "" {
 		return shapes, err
 	}
-	add := func(p *project.Project, lib []string) error {
-		layouts, err := build.Layouts(build.Options{Project: p, Lib: lib})
-		for name, layout := range layouts {
-			shapes[name] = layout.Text
-		}
-		return err
-	}
 	for _, hash := range f.versions().WithSources() {
 		if p, err := project.Open(f.VersionDesign(hash)); err == nil && hash != running.hash() {
-			_ = errors.Join(readShapes(p.Dir, shapes), add(p, nil)) // one that cannot be read was not stored whole, and so has never run
+			_ = addShapes(p, nil, shapes) // one that cannot be read was not stored whole, and so has never run
 		}
 	}
-	return shapes, errors.Join(readShapes(running.Project.Dir, shapes), add(running.Project, running.Lib))
+	return shapes, addShapes(running.Project, running.Lib, shapes)
+}
+
+// ShapesOf gives the shapes of the tables that some designs have. A cluster's copy of one also knows those of its earlier versions.
+func ShapesOf(designs []string) (map[string]string, error) {
+	shapes := map[string]string{}
+	for _, dir := range designs {
+		_, err := deploy.AsOperator(dir, func() (any, error) {
+			p, err := project.Open(dir)
+			if err != nil {
+				return nil, err
+			}
+			return nil, addShapes(p, nil, shapes)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return shapes, nil
+}
+
+// addShapes adds those that a design's folder has kept, and then the design's own.
+func addShapes(p *project.Project, lib []string, shapes map[string]string) error {
+	keptErr := readShapes(p.Dir, shapes)
+	layouts, err := build.Layouts(build.Options{Project: p, Lib: lib})
+	for name, layout := range layouts {
+		shapes[name] = layout.Text
+	}
+	return errors.Join(keptErr, err)
 }
 
 // readShapes adds those of a folder's file, if it has one.

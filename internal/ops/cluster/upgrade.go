@@ -128,10 +128,13 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 			return nil, err
 		}
 	}
+	var landings []landing
 	if converts {
 		if err := f.requireFit(source, target, o.Stop); err != nil {
 			return nil, errors.Join(err, f.doubtAboutData(s, target))
 		} else if err := f.requireKnownSettings(ctx, target); err != nil {
+			return nil, err
+		} else if landings, err = landingsBetween(source, target); err != nil {
 			return nil, err
 		}
 	}
@@ -151,12 +154,11 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 		return result, nil
 	}
 	r := newRoller(f, source, target, o)
+	r.landings = landings
 	if converts {
 		if err := f.supplyInitialStates(ctx, source, target, o.Options); err != nil {
 			return nil, err
 		} else if err := f.passShapesOn(source, target); err != nil {
-			return nil, err
-		} else if r.landings, err = landingsBetween(source, target); err != nil {
 			return nil, err
 		}
 	}
@@ -363,7 +365,7 @@ func (f *Folder) requireFit(source, target *version, stop bool) error {
 
 // keepMeaning refuses a change after which stored data or logged entries would mean something else, however it is made.
 func (f *Folder) keepMeaning(source, target *version) error {
-	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(source, target))
+	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(source, target), keepFixLevel(source, target))
 	if from, _ := f.versions().UnderWay(); err == nil && from == "" { // one that an earlier release began must have a way out
 		err = requireNewNames(source, target)
 	}

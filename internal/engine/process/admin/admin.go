@@ -120,6 +120,8 @@ type BackupPort struct {
 	Port     int  `json:"port"` // among its ports for clients, from 0
 	Restores bool `json:"restores"`
 	Holds    bool `json:"holds"` // it can fix one moment for all groups
+	// ClaimsTime says that a restore's claim may have a time. Release 0.5.0 refuses one.
+	ClaimsTime bool `json:"claims_time"`
 }
 
 // NodeReport is one node's state.

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// releasedShapes are those of the store's and the bank's tables in release 0.5.0, whose files give none.
+var releasedShapes = map[string]string{
+	"q": `(STRING \X Int) -> Seq(STRING)`,
+	"a": `STRING -> [balance: Int, credit: Int, held: Int]`,
+	"h": `(STRING \X STRING) -> [amount: Int, to: STRING]`,
+}
+
+// completeShapes adds those that the file does not give. If the operator has stated none, it is taken for a stock design's.
+func (r *reader) completeShapes(stated map[string]string) {
+	shapes := maps.Clone(releasedShapes)
+	if len(stated) > 0 || r.Tables != nil {
+		shapes = map[string]string{}
+	}
+	maps.Copy(shapes, stated)
+	maps.Copy(shapes, r.Tables)
+	r.isGuessed, r.Tables = r.Tables == nil && len(stated) == 0, shapes
+}
+
+// requireFit refuses a file that the cluster's design would misread, or could load only in part.
+func (r *reader) requireFit(o Options) error {
+	if len(r.contents.Rows) == 0 && len(r.contents.Messages) == 0 {
+		return nil
+	} else if o.Abilities == nil {
+		return errors.New("the design that the cluster runs could not be read, so it is not known whether the file fits that\n" +
+			"    hint: try again, or use the folder from which the cluster was upgraded")
+	}
+	const hint = "\n    hint: restore it into a cluster of the design that it was taken from"
+	if what := r.contents.Beyond(*o.Abilities); what != "" {
+		return fmt.Errorf("the file has %s, which the cluster's design does not know"+hint, what)
+	} else if len(r.contents.Messages) > 0 && o.UndatedMessages {
+		return errors.New("the file has messages between groups, and the library of 0.5.0 would run them as if it were 1970\n" +
+			"    hint: upgrade the empty cluster to this release's library first")
+	}
+	for _, table := range slices.Sorted(maps.Keys(r.contents.Rows)) {
+		switch was, now := r.Tables[table], o.Tables[table]; {
+		case now == "" || was == now:
+		case was == "" || r.isGuessed:
+			return fmt.Errorf("the file does not give the shape of its table %q, which the cluster would read as %s\n"+
+				"    hint: name the design that it was taken from, with --from DESIGN", table, now)
+		default:
+			return fmt.Errorf("the file's table %q has the shape %s, and the cluster would read it as %s"+hint, table, was, now)
+		}
+	}
+	return nil
+}
+
+// strangeTables gives the shapes of the file's rows that the cluster has no table for.
+func (r *reader) strangeTables(known map[string]string) map[string]string {
+	strange := maps.Clone(r.Tables)
+	maps.DeleteFunc(strange, func(table, _ string) bool { return known[table] != "" || r.contents.Rows[table] == 0 })
+	return strange
+}

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/compile/build"
+	"instep/internal/model/project"
+	"instep/runtime/declare"
+)
+
+func TestAFileWithoutShapesNeedsItsDesignUnlessThatIsAStockOne(t *testing.T) {
+	const asks = "--from DESIGN"
+	type shapes = map[string]string
+	for name, c := range map[string]struct {
+		table, read string
+		stated      shapes
+		refusal     string
+	}{
+		"a table of one's own":       {"t", "new", nil, asks},
+		"the same by the operator":   {"t", "new", shapes{"t": "new"}, ""},
+		"another by the operator":    {"t", "new", shapes{"t": "old"}, "has the shape old"},
+		"a design without the table": {"a", releasedShapes["a"], shapes{"t": "new"}, asks},
+		"the bank":                   {"a", releasedShapes["a"], nil, ""},
+		"the bank with a new field":  {"a", "new", nil, asks},
+		"rows of no table":           {"t", "", nil, ""},
+	} {
+		cluster := newFakeCluster(t)
+		cluster.Abilities, cluster.Tables, cluster.StatedTables = &Abilities{Rows: true}, shapes{c.table: c.read}, c.stated
+		_, err := Restore(t.Context(), shapedFile(t, nil, pack(pack(c.table, "a"), "1"), ""), cluster.Options)
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: want %q, but got %v", name, c.refusal, err)
+		} else if err != nil {
+			cluster.requireServes(t)
+		}
+	}
+}
+
+func TestTheStockDesignsStillReadTheirReleasedShapes(t *testing.T) {
+	t.Parallel()
+	for design, tables := range map[string][]string{"kv": {"q"}, "bank": {"a", "h"}} {
+		p, err := project.Open("../../../designs/" + design)
+		must(t, err)
+		layouts, err := build.Layouts(build.Options{Project: p})
+		must(t, err)
+		for _, table := range tables {
+			if layouts[table].Text != releasedShapes[table] {
+				t.Errorf("%s reads %q as %s", design, table, layouts[table].Text)
+			}
+		}
+	}
+}
+
+func TestMessagesAreNotRestoredInto1970(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.Abilities, cluster.UndatedMessages = &Abilities{Messages: true}, true
+	if _, err := Restore(t.Context(), fileWith(t, "", pack("credit", "a")), cluster.Options); err == nil || !strings.Contains(err.Error(), "1970") {
+		t.Errorf("it gave %v", err)
+	}
+	cluster.requireServes(t)
+}
+
+func TestAClaimHasATimeOnlyForHostsThatTakeOne(t *testing.T) {
+	for _, takes := range []bool{false, true} {
+		cluster := newFakeCluster(t)
+		cluster.ClaimsTime = takes
+		cluster.with(0, func(g *fakeGroup) {
+			g.turn = func(words []string) func() {
+				if words[0] == declare.ClaimCommand && slices.Contains(words, "TIME") != takes {
+					t.Errorf("the claim is %q", words)
+				}
+				return func() {}
+			}
+		})
+		_, err := Restore(t.Context(), fileWith(t, "", ""), cluster.Options)
+		must(t, err)
+	}
+}

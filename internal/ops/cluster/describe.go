@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"instep/internal/checker/mixed"
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/model/project"
+	"instep/internal/ops/backup"
+	"instep/runtime/schema"
+)
+
+// DescribeData tells a backup or a restore what the data of the version in a host's report means. After an error, it has told nothing.
+func (f *Folder) DescribeData(ctx context.Context, report *admin.Report, o *backup.Options) error {
+	v, err := f.storedVersion(ctx, report.Design)
+	if errors.Is(err, fs.ErrNotExist) { // the folder has missed an upgrade
+		var dir string
+		if dir, err = os.MkdirTemp("", "instep-design-"); err == nil {
+			defer func() { _ = os.RemoveAll(dir) }()
+			v, err = f.borrowVersion(ctx, report, dir)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	abilities, abilitiesErr := v.abilities()
+	tables, tablesErr := f.shapesUnder(v)
+	undated, levelErr := v.isBeforeFixes(f.Status(ctx))
+	if err := errors.Join(abilitiesErr, tablesErr, levelErr); err != nil {
+		return err
+	}
+	o.Abilities, o.Tables, o.UndatedMessages = &abilities[v.Schema.Level], tables, undated
+	o.KeepTables = func(shapes map[string]string) error {
+		_, err := deploy.AsUser(func() (any, error) { return nil, f.noteShapes(shapes) })
+		return err
+	}
+	return nil
+}
+
+// borrowVersion copies the sources of a host's version to a folder. Of its schema, the result has only the hash and the level.
+func (f *Folder) borrowVersion(ctx context.Context, report *admin.Report, dir string) (*version, error) {
+	design, err := designAt(mirror.FilesAt(ctx, f.admin, []int{report.Host}), report.Design)
+	for name, text := range design {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, filepath.Base(name)), text, 0o600))
+	}
+	if err != nil {
+		return nil, err
+	}
+	p, err := project.Open(dir)
+	return &version{Version: mixed.Version{Project: p, Schema: &schema.Schema{Hash: report.Design, Level: report.Level}}}, err
+}
+
+// designAt reads the sources of a version in a machine's files.
+func designAt(files fs.FS, hash string) (map[string][]byte, error) {
+	dir := new(deploy.Cluster).VersionDesign(hash) // that path is relative
+	entries, err := fs.ReadDir(files, dir)
+	design := map[string][]byte{}
+	for _, e := range entries {
+		if err == nil && !e.IsDir() {
+			design[e.Name()], err = fs.ReadFile(files, filepath.Join(dir, e.Name()))
+		}
+	}
+	return design, err
+}
+
+// isBeforeFixes reports whether some group of a cluster that runs this version computes as the library of 0.5.0 did.
+// One that has no sessions yet is on its way to the version's own level.
+func (v *version) isBeforeFixes(s *Status) (bool, error) {
+	sessions, sessionsErr := v.levelOf(sessionEdition)
+	fixes, fixesErr := v.levelOf(fixEdition)
+	return v.IsOnLibrary() && (fixes == never || slices.ContainsFunc(s.Nodes, func(n Node) bool {
+		return isAbove(n, sessions-1) && !isAbove(n, fixes-1)
+	})), errors.Join(sessionsErr, fixesErr)
+}
+
+// ClaimsTime reports whether every host that answers takes a time with a restore's claim.
+func (f *Folder) ClaimsTime(ctx context.Context) bool {
+	return !slices.ContainsFunc(f.Status(ctx).reports, func(r *admin.Report) bool { return r != nil && r.Backup != nil && !r.Backup.ClaimsTime })
+}
