@@ -7,6 +7,6 @@
 **Cause.** Since a5ed5cce the claim has `TIME t`, which hosts of 0.5.0 do not declare.
 
 **Fix.** A host's report says that it takes a time, and the tool sends one only if all do. A second claim after that error was the other option, but it would match an error's text.
-Such hosts [run a file's messages in 1970](a-restore-runs-messages-at-the-time-zero.md), and so does any group below level 56. So a file with messages is refused there before anything is loaded, and the hint is to upgrade the empty cluster.
+Such hosts [run a file's messages in 1970](a-restore-runs-messages-at-the-time-zero.md). So a file with messages is refused there before anything is loaded, and the hint is to upgrade the empty cluster.
 
 **Tests.** `TestAClaimHasATimeOnlyForHostsThatTakeOne` and `TestMessagesAreNotRestoredInto1970`.

@@ -29,6 +29,8 @@ func (r *reader) completeShapes(stated map[string]string) {
 func (r *reader) requireFit(o Options) error {
 	if len(r.contents.Rows) == 0 && len(r.contents.Messages) == 0 {
 		return nil
+	} else if o.InUpgrade && len(r.contents.Alarms)+len(r.contents.Messages) > 0 {
+		return fmt.Errorf("the file has alarms or messages, and an upgrade of the cluster must be finished or reversed first: %w", ErrUnavailable)
 	} else if o.Abilities == nil {
 		return errors.New("the design that the cluster runs could not be read, so it is not known whether the file fits that\n" +
 			"    hint: try again, or use the folder from which the cluster was upgraded")

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -56,6 +57,15 @@ func TestMessagesAreNotRestoredInto1970(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.Abilities, cluster.UndatedMessages = &Abilities{Messages: true}, true
 	if _, err := Restore(t.Context(), fileWith(t, "", pack("credit", "a")), cluster.Options); err == nil || !strings.Contains(err.Error(), "1970") {
+		t.Errorf("it gave %v", err)
+	}
+	cluster.requireServes(t)
+}
+
+func TestAlarmsAreNotRestoredDuringAnUpgrade(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.Abilities, cluster.InUpgrade = &Abilities{Rows: true}, true
+	if _, err := Restore(t.Context(), fileWith(t, pack(pack(alarmTable, "a", "due"), "1"), ""), cluster.Options); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("it gave %v", err)
 	}
 	cluster.requireServes(t)

@@ -40,6 +40,8 @@ type Options struct {
 	StatedTables map[string]string
 	// ClaimsTime says that the hosts take a time with a claim. UndatedMessages says that a group would run a file's messages in 1970.
 	ClaimsTime, UndatedMessages bool
+	// InUpgrade says that some replicas may know less than Abilities says.
+	InUpgrade bool
 	// KeepTables makes the cluster remember further shapes.
 	KeepTables func(map[string]string) error
 	// Patience is how long a group may go without answering.

@@ -32,11 +32,13 @@ func (f *Folder) DescribeData(ctx context.Context, report *admin.Report, o *back
 	}
 	abilities, abilitiesErr := v.abilities()
 	tables, tablesErr := f.shapesUnder(v)
-	undated, levelErr := v.isBeforeFixes(f.Status(ctx))
-	if err := errors.Join(abilitiesErr, tablesErr, levelErr); err != nil {
+	sessions, sessionsErr := v.levelOf(sessionEdition)
+	fixes, fixesErr := v.levelOf(fixEdition)
+	if err := errors.Join(abilitiesErr, tablesErr, sessionsErr, fixesErr); err != nil {
 		return err
 	}
-	o.Abilities, o.Tables, o.UndatedMessages = &abilities[v.Schema.Level], tables, undated
+	o.Abilities, o.Tables = &abilities[v.Schema.Level], tables
+	o.UndatedMessages, o.InUpgrade = v.IsOnLibrary() && fixes == never, f.Status(ctx).isInUpgrade(v, sessions)
 	o.KeepTables = func(shapes map[string]string) error {
 		_, err := deploy.AsUser(func() (any, error) { return nil, f.noteShapes(shapes) })
 		return err
@@ -70,14 +72,10 @@ func designAt(files fs.FS, hash string) (map[string][]byte, error) {
 	return design, err
 }
 
-// isBeforeFixes reports whether some group of a cluster that runs this version computes as the library of 0.5.0 did.
-// One that has no sessions yet is on its way to the version's own level.
-func (v *version) isBeforeFixes(s *Status) (bool, error) {
-	sessions, sessionsErr := v.levelOf(sessionEdition)
-	fixes, fixesErr := v.levelOf(fixEdition)
-	return v.IsOnLibrary() && (fixes == never || slices.ContainsFunc(s.Nodes, func(n Node) bool {
-		return isAbove(n, sessions-1) && !isAbove(n, fixes-1)
-	})), errors.Join(sessionsErr, fixesErr)
+// isInUpgrade reports whether some node runs another version than v, or does not use all that v knows.
+// A node below the level sessions does not count: its group takes no restore until its level has risen.
+func (s *Status) isInUpgrade(v *version, sessions int64) bool {
+	return slices.ContainsFunc(s.Nodes, func(n Node) bool { return isAbove(n, sessions-1) && (n.Design != v.hash() || s.awaitsLevel(n)) })
 }
 
 // ClaimsTime reports whether every host that answers takes a time with a restore's claim.

@@ -21,7 +21,14 @@ func TestAFolderThatMissedAnUpgradeLearnsWhatTheDataMeans(t *testing.T) {
 	earlier := must(Open(copied))
 	var told backup.Options
 	succeed(t, earlier.DescribeData(t.Context(), must(earlier.AnyReport(t.Context())), &told))
-	if told.Tables["t"] != "STRING -> [count: Int]" || !slices.Contains(told.Abilities.AlarmOps, "due") || told.UndatedMessages {
+	if told.Tables["t"] != "STRING -> [count: Int]" || !slices.Contains(told.Abilities.AlarmOps, "due") || told.UndatedMessages || told.InUpgrade {
 		t.Errorf("it has told %+v", told)
+	}
+
+	// So it is while one host has yet to be upgraded.
+	later := must(f.storedVersion(t.Context(), f.versions().Installed()))
+	succeed(t, newRoller(f, later, later, UpgradeOptions{Options: o}).lowerTo(t.Context(), later.Schema.Level-1))
+	if succeed(t, f.DescribeData(t.Context(), must(f.AnyReport(t.Context())), &told)); !told.InUpgrade {
+		t.Error("the groups' level was not heeded")
 	}
 }
