@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -36,21 +37,22 @@ func (v *version) levelOf(e edition) (int64, error) {
 // keepFixLevel refuses two versions if a level that both know has the library's fixes in only one.
 // A replica would apply an entry otherwise than its peers did, even after a full stop.
 func keepFixLevel(source, target *version) error {
-	before, err := source.levelOf(fixEdition)
-	if err != nil || !source.IsOnLibrary() || !target.IsOnLibrary() {
+	if !source.IsOnLibrary() || !target.IsOnLibrary() {
+		return nil
+	}
+	before, sourceErr := source.levelOf(fixEdition)
+	after, targetErr := target.levelOf(fixEdition)
+	first := min(before, after)
+	if err := errors.Join(sourceErr, targetErr); err != nil || before == after || first > min(source.Schema.Level, target.Schema.Level) {
 		return err
 	}
-	after, err := target.levelOf(fixEdition)
-	first := min(before, after)
-	if err != nil || before == after || first > min(source.Schema.Level, target.Schema.Level) {
-		return err
+	earlier, sourceErr := source.levelOf(sessionEdition)
+	sessions, targetErr := target.levelOf(sessionEdition)
+	if err := errors.Join(sourceErr, targetErr); err != nil || earlier != sessions {
+		return err // they count all levels otherwise, which commandConflict judges
 	}
 	hint := "go back only to a design with fewer NewCommands, or to one of the same library"
 	if after != never {
-		sessions, err := target.levelOf(sessionEdition)
-		if err != nil {
-			return err
-		}
 		hint = fmt.Sprintf("set %s = \"%d\" under [constants] in instep.toml, and keep it so in later versions",
 			fixEdition.constant, min(before, source.Schema.Level+1)-sessions)
 	}
