@@ -14,7 +14,7 @@ type statusCmd struct {
 func (c *statusCmd) Run(ctx context.Context, out *Output) error {
 	f, err := cluster.Open(c.Dir)
 	if err == nil {
-		err = f.FollowMoves(ctx)
+		err = f.TryFollowMoves(ctx)
 	}
 	if err != nil {
 		return err

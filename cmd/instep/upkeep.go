@@ -29,7 +29,7 @@ func (c *catchUpCmd) Run(ctx context.Context, out *Output) error {
 type repairCmd struct {
 	folderFlag
 	Machine string   `required:"" help:"This machine's name."`
-	Silent  []string `required:"" help:"The machines that it has not heard for repair_after."`
+	Silent  []string `help:"The machines that it has not heard for repair_after."`
 }
 
 func (c *repairCmd) Run(ctx context.Context, out *Output) error {

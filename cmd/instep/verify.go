@@ -47,7 +47,7 @@ func (f *recordingFlags) built() string { return filepath.Join(f.Dir, "design") 
 func (f *recordingFlags) open(ctx context.Context) (*verify.Design, error) {
 	m, err := cluster.Open(f.Dir)
 	if err == nil {
-		err = m.FollowMoves(ctx)
+		err = m.TryFollowMoves(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	dir, err := os.MkdirTemp("", "instep-payments-")
-	if err = errors.Join(err, os.Setenv(cluster.KeysVariable, filepath.Join(dir, "keys"))); err != nil {
+	if err = errors.Join(err, os.Setenv(deploy.KeysVariable, filepath.Join(dir, "keys"))); err != nil {
 		log.Fatal(err)
 	}
 	tool = filepath.Join(dir, "instep")

@@ -1,15 +1,14 @@
 package resize_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
-	"time"
 
+	"instep/internal/engine/process/machine"
 	"instep/internal/ops/cluster"
-	"instep/internal/selftest/known"
 )
 
 // requireShutOut requires that a machine which has left stops by itself, and that its folder gets and changes nothing.
@@ -36,18 +35,54 @@ func (f *fleet) repairThird() {
 	f.eventually("m3 is forgotten", func() bool { return f.open("m1").WasRemoved("m3") && f.open("m2").WasRemoved("m3") })
 }
 
+// awaitNewSecret returns once no machine takes the secret of one that has left.
+func (f *fleet) awaitNewSecret() {
+	f.eventually("the secret has ended", func() bool {
+		return !slices.ContainsFunc(f.open("m1").Machines(), func(name string) bool {
+			c := f.open(name)
+			return c.Secret == f.open("m3").Secret || len(c.OtherSecrets) > 0
+		})
+	})
+}
+
 func TestARepairEndsTheSecretByItself(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, guardedGroup)
 	f.join("m4")
-	f.repairThird()
-	wrong := errors.New("the removed machine's secret still works")
-	for end := time.Now().Add(15 * time.Second); wrong != nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if !f.open("m1").AcceptsDeparted() {
-			wrong = nil
-		}
+	for _, name := range []string{"laptop", "unused"} {
+		f.must(os.Mkdir(f.dir(name), 0o700))
+		f.spawn("cp", f.dir("tool/cluster.toml"), f.dir(name)).ends(0)
 	}
-	known.Issue(t, "a-removed-machine-fetches-the-new-password", wrong)
+	f.spawn(tool, "backup", "-o", f.dir("before"), "--dir", f.dir("laptop")).ends(0)
+	f.repairThird()
+	f.awaitNewSecret()
+	f.awaitWhole()
+	f.spawn(tool, "backup", "-o", f.dir("after"), "--dir", f.dir("laptop")).ends(0)
+	for _, name := range []string{"m3", "unused"} {
+		f.requireSaid(f.spawn(tool, "restart", "--dir", f.dir(name)).ends(2), "copy cluster.toml")
+	}
+}
+
+func TestARepairEndsTheSecretOnceASpareIsBack(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, guardedGroup)
+	f.join("m4")
+	f.join("m5")
+	f.cutPower("m5")
+	f.repairThird()
+	f.eventually("the repair has ended", func() bool {
+		_, isHeld := machine.Holder(f.dir("m1"), "tool")
+		return !isHeld
+	})
+	if !f.open("m1").AcceptsDeparted() {
+		t.Fatal("the spare is locked out")
+	}
+	f.instep("set", "repair_after=0s").ends(3)
+	f.cutPower("m1")
+	f.start("m5")
+	f.eventually("the spare is back", func() bool { return f.stateOf("m5") == cluster.MachineSpare })
+	f.start("m1")
+	f.awaitNewSecret()
 }
 
 func TestARemovedMachineKeepsNoPower(t *testing.T) {
@@ -57,7 +92,10 @@ func TestARemovedMachineKeepsNoPower(t *testing.T) {
 			f.cutPower("m3")
 			f.requireSaid(f.instep("resize", "--add", "m4", "--remove", "m3").ends(0), "has a new secret")
 		},
-		"repair": (*fleet).repairThird,
+		"repair": func(f *fleet) {
+			f.repairThird()
+			f.awaitNewSecret()
+		},
 	} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()

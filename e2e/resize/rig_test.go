@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/ops/cluster"
 	"instep/internal/selftest/porttest"
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	dir, err := os.MkdirTemp("", "instep-resize-")
-	if err = errors.Join(err, os.Setenv(cluster.KeysVariable, filepath.Join(dir, "keys"))); err != nil {
+	if err = errors.Join(err, os.Setenv(deploy.KeysVariable, filepath.Join(dir, "keys"))); err != nil {
 		log.Fatal(err)
 	}
 	tool = filepath.Join(dir, "instep")

@@ -190,6 +190,11 @@ func (s *server) exchange(ctx context.Context, offer admin.Offer) (admin.Offer, 
 		err := s.comparison.hear(*offer.From, offer)
 		return s.comparison.offer(), err
 	}
+	if offer.Enrolment != nil {
+		if err := s.machine.Enrol(offer.Enrolment); err != nil {
+			s.config.Log.Warn("cannot enrol an operator's folder", "reason", err)
+		}
+	}
 	m, err := s.machine.Adopt(offer.Roster)
 	if err != nil {
 		return admin.Offer{}, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -110,7 +111,7 @@ func (p *comparison) compareWith(other int) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.late[other] = time.Since(asked) >= admin.AskTimeout
-	if refused, isRefusal := errors.AsType[*admin.Refusal](err); isRefusal && refused.SecretAge > max(p.secretAge, p.machine.SecretAge()) {
+	if refused, isRefusal := errors.AsType[*admin.Refusal](err); isRefusal && refused.Status == http.StatusUnauthorized && refused.SecretAge > max(p.secretAge, p.machine.SecretAge()) {
 		p.secretAge = refused.SecretAge
 		p.log.Error("this machine's secret has ended; if it still belongs to the cluster, copy "+deploy.FileName+" from another", "says", other)
 	}

@@ -9,13 +9,14 @@ import (
 )
 
 // withProbes adds the paths for supervisors and load balancers. They need no credentials, and tell nothing of the data.
-// It also adds that for machines which join, and have only a token.
+// It also adds those for machines which join, and have only a token, and for folders whose secret has ended.
 func (s *server) withProbes(guarded http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", guarded)
 	mux.Handle("GET "+admin.HealthPath, probe(s.unhealthy))
 	mux.Handle("GET "+admin.ReadyPath, probe(s.unready))
 	mux.Handle("POST "+admin.JoinPath, http.MaxBytesHandler(endpoint(s.welcome), maxAdminHeader))
+	mux.Handle("POST "+admin.EnrolledPath, http.MaxBytesHandler(endpoint(s.machine.SecretsFor), maxAdminHeader))
 	return mux
 }
 

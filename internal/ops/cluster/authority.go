@@ -14,18 +14,11 @@ import (
 
 // A cluster folder is copied to every machine, so the private key of its authority is kept elsewhere: with the user who made it.
 
-// KeysVariable names the environment variable that moves the folder of those keys.
-const KeysVariable = "INSTEP_KEYS"
-
 // KeyFile is where the private key of an authority is kept.
 func KeyFile(authority string) (string, error) {
-	dir := os.Getenv(KeysVariable)
-	if dir == "" {
-		config, err := os.UserConfigDir()
-		if err != nil {
-			return "", fmt.Errorf("set %s to a folder for the authority's key: %w", KeysVariable, err)
-		}
-		dir = filepath.Join(config, "instep", "keys")
+	dir, err := deploy.KeysDir()
+	if err != nil {
+		return "", err
 	}
 	text := []byte(authority)
 	if block, _ := pem.Decode(text); block != nil {
@@ -40,7 +33,7 @@ func keepKey(c *deploy.Cluster, authority deploy.Pair) error {
 	if err != nil {
 		return err
 	} else if deploy.IsWithin(name, c.Dir) {
-		return fmt.Errorf("the authority's key would be kept in %s, inside the folder that goes to every machine; set %s to another", filepath.Dir(name), KeysVariable)
+		return fmt.Errorf("the authority's key would be kept in %s, inside the folder that goes to every machine; set %s to another", filepath.Dir(name), deploy.KeysVariable)
 	}
 	_, err = deploy.AsOperator(name, func() (any, error) {
 		if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
@@ -49,7 +42,7 @@ func keepKey(c *deploy.Cluster, authority deploy.Pair) error {
 		return nil, deploy.WriteFile(name, []byte(authority.Key), 0o600)
 	})
 	if err != nil {
-		return fmt.Errorf("cannot keep the authority's key: %w\n    hint: %s names another folder for it", err, KeysVariable)
+		return fmt.Errorf("cannot keep the authority's key: %w\n    hint: %s names another folder for it", err, deploy.KeysVariable)
 	}
 	return nil
 }
@@ -83,7 +76,7 @@ func keptKey(authority string) (string, error) {
 	key, err := deploy.ReadOperatorsFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", fmt.Errorf("%w: there is no %s\n    hint: set %s to the folder that has it; if it is lost, \"instep rotate authority\" makes another",
-			errNoKey, name, KeysVariable)
+			errNoKey, name, deploy.KeysVariable)
 	}
 	return string(key), err
 }

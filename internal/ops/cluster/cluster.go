@@ -42,7 +42,7 @@ func OpenCurrent(ctx context.Context, dir string) (*Folder, error) {
 	if err := admin.RequireCurrent(ctx, f.Cluster); err != nil {
 		return nil, err
 	}
-	return f, f.FollowMoves(ctx)
+	return f, f.TryFollowMoves(ctx)
 }
 
 // Start starts one host with extra arguments, and returns once it has a Pid.

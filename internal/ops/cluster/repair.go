@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"instep/internal/engine/process/deploy"
@@ -14,8 +15,24 @@ import (
 const machinesPerRepair = 10
 
 // Repair is the Resize that a machine, the actor, begins by itself when others have been silent for repair_after.
-// It removes one of them. See journal/repair.md.
-func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o ResizeOptions) (*Resized, error) {
+// It removes one of them, if there are any, and then ends the secret. See journal/repair.md.
+func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o ResizeOptions) (result *Resized, err error) {
+	result = &Resized{Result: "ok"}
+	if len(silent) > 0 {
+		if result, err = f.removeSilent(ctx, actor, silent, o); err != nil {
+			return nil, err
+		}
+	}
+	if f.AcceptsDeparted() {
+		if err := f.renewSecret(ctx, f.HostIDs(), nil); err != nil {
+			return nil, fmt.Errorf("the secret on the removed machine's disk still works: %w", err)
+		}
+		result.Warning = "The cluster has a new secret."
+	}
+	return result, os.RemoveAll(f.RenewalNote())
+}
+
+func (f *Folder) removeSilent(ctx context.Context, actor string, silent []string, o ResizeOptions) (*Resized, error) {
 	// Most supervisors that ask are not the one to act, and learn that from their own cells.
 	silent = slices.DeleteFunc(slices.Sorted(slices.Values(silent)), func(name string) bool { return f.repairerOf(ctx, name) != actor })
 	if len(silent) == 0 {
@@ -56,6 +73,9 @@ func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o Re
 		return nil, err
 	}
 	f.spread(ctx)
+	if err := deploy.WriteFile(f.RenewalNote(), nil, 0o600); err != nil {
+		o.Progress("the secret will not be renewed if this is interrupted: %v", err)
+	}
 	if len(f.Pending()) > 0 { // a resize would soon give up on a new host that has yet to start
 		if err := (&resize{Folder: f, ResizeOptions: o}).round(ctx); err != nil {
 			return nil, err

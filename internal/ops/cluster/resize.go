@@ -305,7 +305,7 @@ func (r *resize) awaitInRound(ctx context.Context, done func(*Status) (bool, err
 	return r.await(ctx, func(s *Status) (bool, error) {
 		if ok, err := done(s); ok || err != nil {
 			return ok, err
-		} else if err := r.FollowMoves(ctx); err != nil || !known.LacksMovesOf(r.Roster()) {
+		} else if err := r.TryFollowMoves(ctx); err != nil || !known.LacksMovesOf(r.Roster()) {
 			return false, err
 		}
 		return false, errOvertaken

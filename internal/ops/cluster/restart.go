@@ -42,8 +42,14 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 		return 0, err
 	}
 	err = f.restartInRounds(ctx, hosts, timeout, progress)
-	if absent, isAbsence := errors.AsType[*Absent](err); isAbsence {
+	absent, isAbsence := errors.AsType[*Absent](err)
+	if isAbsence {
 		hosts = slices.DeleteFunc(hosts, func(h int) bool { return slices.Contains(absent.Machines, f.Hosts[h].Machine) })
+	}
+	if len(machines) == 0 && (err == nil || isAbsence) {
+		if missed := f.requireNoNewHost(ctx, f.HostIDs()); missed != nil {
+			return len(hosts), &Unfinished{missed.Error() + "\nRun the same command again."}
+		}
 	}
 	return len(hosts), err
 }

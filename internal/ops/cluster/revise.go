@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -160,49 +159,6 @@ func (f *Folder) adopt(r deploy.Roster) error {
 
 // spread gives all hosts the folder's roster. One that does not answer gets it from its supervisor.
 func (f *Folder) spread(ctx context.Context) { f.tell(ctx, f.HostIDs(), f.Cluster) }
-
-// mostAsked is how many machines FollowMoves asks at a time.
-const mostAsked = 16
-
-// FollowMoves takes the joins and moves that the folder has missed. It waits until most machines with nodes have
-// nothing later, or all have had their time. A command that needs a majority must still require one.
-func (f *Folder) FollowMoves(ctx context.Context) error {
-	for !f.Local() {
-		later := f.findLaterMoves(ctx)
-		if later == nil {
-			break
-		} else if err := f.adopt(*later); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (f *Folder) findLaterMoves(ctx context.Context) (later *deploy.Roster) {
-	hosts := f.OnePerMachine(f.HostIDs())
-	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout)
-	defer cancel()
-	var mu sync.Mutex
-	var heard []int
-	admin.EachLimited(mostAsked, hosts, func(host int) error {
-		held, err := f.admin.Exchange(ctx, host, deploy.Roster{ID: f.ID, Hosts: f.Hosts})
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		// Tries of a machine that was cut off may have given it a higher revision, and yet earlier moves.
-		if _, refusal := f.With(held); refusal == nil && f.LacksMovesOf(held) {
-			later = &held
-		}
-		if heard = append(heard, host); later != nil || f.areMost(heard) {
-			cancel()
-		}
-		return nil
-	})
-	return later
-}
 
 // requireMobile refuses a cluster in which no machine can join and no node move, and otherwise says what its design allows.
 func (f *Folder) requireMobile(ctx context.Context) (admin.Mobility, error) {

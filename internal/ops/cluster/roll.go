@@ -104,11 +104,8 @@ func (r *roller) run(ctx context.Context) error {
 	if err := r.drive(ctx); err != nil {
 		return err
 	}
-	hosts := r.HostIDs()
-	if err := r.FollowMoves(ctx); err != nil {
+	if err := r.requireNoNewHost(ctx, r.HostIDs()); err != nil {
 		return r.unfinished(err.Error())
-	} else if slices.ContainsFunc(r.HostIDs(), func(host int) bool { return !slices.Contains(hosts, host) }) {
-		return r.unfinished("a machine has joined meanwhile")
 	}
 	return r.finish(ctx)
 }

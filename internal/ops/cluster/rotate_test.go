@@ -94,7 +94,7 @@ func TestSettingsAreChangedInTheFileAsItIsNow(t *testing.T) {
 
 func TestALostKeyOfTheNextAuthorityIsReplaced(t *testing.T) {
 	keys := filepath.Join(t.TempDir(), "keys")
-	t.Setenv(KeysVariable, keys)
+	t.Setenv(deploy.KeysVariable, keys)
 	f := newFleet(t, 3, "clients", "peers")
 	succeed(t, f.RotateCertificate(t.Context()), f.RotateAuthority(t.Context()))
 	old, lost := f.TLS.Authority, f.TLS.NextAuthority
@@ -126,7 +126,7 @@ func TestAPasswordThatTheFileCannotHoldIsRefused(t *testing.T) {
 
 func TestNoAuthorityKeyIsKeptInTheFolder(t *testing.T) {
 	f := newFleet(t, 3, "clients")
-	t.Setenv(KeysVariable, filepath.Join(f.Dir, ".config", "keys"))
+	t.Setenv(deploy.KeysVariable, filepath.Join(f.Dir, ".config", "keys"))
 	if err := f.RotateAuthority(t.Context()); err == nil || exists(filepath.Join(f.Dir, ".config")) {
 		t.Error(err)
 	}
@@ -145,7 +145,7 @@ func (f *fleet) interrupted(m int, command func(context.Context) error) {
 }
 
 func TestInterruptedRotationsBringNoPasswordBack(t *testing.T) {
-	t.Setenv(KeysVariable, t.TempDir())
+	t.Setenv(deploy.KeysVariable, t.TempDir())
 	f := newFleet(t, 3, "peers")
 	succeed(t, f.RotateCertificate(t.Context()))
 	for range 3 {
@@ -198,7 +198,7 @@ func TestTwoTriesWithDifferentCertificatesEndInOne(t *testing.T) {
 }
 
 func TestOtherLineEndsFindTheAuthoritysKey(t *testing.T) {
-	t.Setenv(KeysVariable, t.TempDir())
+	t.Setenv(deploy.KeysVariable, t.TempDir())
 	f := newFleet(t, 3, "clients", "peers")
 	succeed(t, f.RotateCertificate(t.Context()))
 	name := filepath.Join(f.folders[0].Dir, deploy.FileName)

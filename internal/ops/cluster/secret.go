@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	logs "instep/internal/engine/disk/mirror"
@@ -31,7 +33,7 @@ func (f *Folder) renewSecret(ctx context.Context, hosts []int, excused []string)
 	if err := f.unconfirmed(silent); err != nil {
 		return err
 	}
-	secret := f.SoundSecret()
+	secret, known := f.SoundSecret(), f.HostIDs()
 	for _, stage := range []deploy.SecretStage{deploy.AcceptSecret, deploy.UseSecret, deploy.OnlySecret} {
 		if stage == deploy.OnlySecret {
 			// The streams of keepers that have not shown the new secret by then will break.
@@ -39,7 +41,10 @@ func (f *Folder) renewSecret(ctx context.Context, hosts []int, excused []string)
 				return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 			}
 		}
-		if err := f.edit(func(c *deploy.Cluster) error { return c.TakeSecret(secret, stage) }); err != nil {
+		// One that has joined meanwhile may have only the old secret.
+		if err := cmp.Or(f.TryFollowMoves(ctx), f.refuseNewHost(known)); err != nil {
+			return err
+		} else if err := f.edit(func(c *deploy.Cluster) error { return c.TakeSecret(secret, stage) }); err != nil {
 			return err
 		}
 		failed := admin.Each(hosts, func(host int) error { return f.admin.ChangeSecret(ctx, host, secret, stage) })
@@ -59,6 +64,7 @@ func (f *Folder) endDeparted(ctx context.Context, hosts []int, excused []string)
 	case err != nil:
 		return "", err
 	}
+	_ = f.FollowMoves(ctx) // this only enrols the folder again, as its next command would
 	return "The cluster has a new secret, so also copy cluster.toml to any other folder from which you run the tools.\n", nil
 }
 
@@ -79,4 +85,13 @@ func (f *Folder) shutOutDeparted(ctx context.Context) error {
 func (f *Folder) isOfRemovedMachine() bool {
 	own := slices.DeleteFunc(slices.Clone(f.Hosts), func(h deploy.Host) bool { return !f.WasStarted(h.ID) })
 	return len(own) > 0 && !slices.ContainsFunc(own, func(h deploy.Host) bool { return !f.WasRemoved(h.Machine) })
+}
+
+// enrolment is nil for a machine's folder, and for a user who can keep no key. Commands there say when the secret has ended.
+func (f *Folder) enrolment() []byte {
+	if exists(filepath.Join(f.Dir, "run", "join")) || slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return f.WasStarted(h.ID) }) {
+		return nil
+	}
+	request, _ := f.Enrolment()
+	return request
 }

@@ -32,13 +32,17 @@ func (f *Folder) Set(ctx context.Context, assignments []string, timeout time.Dur
 	}
 	defer unlock()
 	f.passOverHung(ctx)
+	known := f.HostIDs()
 	err = f.saveSettings(ctx, assignments)
 	absent, isAbsence := errors.AsType[*Absent](err)
 	if err != nil && !isAbsence {
 		return 0, err
 	}
-	present := slices.DeleteFunc(f.HostIDs(), func(h int) bool { return isAbsence && slices.Contains(absent.Machines, f.Hosts[h].Machine) })
+	present := slices.DeleteFunc(slices.Clone(known), func(h int) bool { return isAbsence && slices.Contains(absent.Machines, f.Hosts[h].Machine) })
 	restarted, failure := f.enforceSettings(ctx, present, assignments, timeout, progress)
+	if failure == nil {
+		failure = f.requireNoNewHost(ctx, known)
+	}
 	switch strict := strictKeys(assignments); {
 	case !isAbsence && failure == nil:
 		return restarted, f.leaveFirstWord(ctx, valuesOf(assignments))

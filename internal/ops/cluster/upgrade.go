@@ -102,7 +102,7 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	defer lock.Release()
 	if err := f.resolveChange(); err != nil {
 		return nil, err
-	} else if err := f.FollowMoves(ctx); err != nil {
+	} else if err := f.TryFollowMoves(ctx); err != nil {
 		return nil, err
 	}
 	if err := f.endEarlier(ctx, target, o); err != nil {

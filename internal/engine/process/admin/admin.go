@@ -149,12 +149,13 @@ func earlierToken(c *deploy.Cluster) string { return hex.EncodeToString(c.Prove(
 
 // Client reaches the hosts of one cluster.
 type Client struct {
-	cluster *deploy.Cluster
-	scheme  string
-	http    http.Client
-	keep    bool      // connections outlast a call
-	sender  string    // for senderHeader
-	givenUp *sync.Map // by host
+	cluster  *deploy.Cluster
+	scheme   string
+	http     http.Client
+	keep     bool      // connections outlast a call
+	sender   string    // for senderHeader
+	givenUp  *sync.Map // by host
+	fetching *fetching
 }
 
 const (
@@ -170,7 +171,7 @@ const (
 func NewClient(c *deploy.Cluster) (*Client, error) {
 	// A connection is idle only between a challenge and its request.
 	transport := &http.Transport{IdleConnTimeout: time.Second, DialContext: dial}
-	client := &Client{cluster: c, scheme: "http://", givenUp: new(sync.Map), http: http.Client{Transport: transport, Timeout: changeTimeout}}
+	client := &Client{cluster: c, scheme: "http://", givenUp: new(sync.Map), fetching: new(fetching), http: http.Client{Transport: transport, Timeout: changeTimeout}}
 	var err error
 	if c.TLS.Peers {
 		client.scheme = "https://"
@@ -239,6 +240,8 @@ type Offer struct {
 	From *int `json:",omitempty"`
 	// Wanted is then as in that host's Report.
 	Wanted deploy.Wanted `json:",omitempty"`
+	// Enrolment is that of the operator's folder which sends it.
+	Enrolment []byte `json:",omitempty"`
 }
 
 // Compare shows a host the offer of another, for which the client speaks, and gives the host's own.
@@ -380,19 +383,23 @@ func refusal(host int, response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 	switch reason := string(bytes.TrimSpace(body)); {
 	case response.StatusCode != http.StatusGone || response.Request.URL.Path != challengePath:
-		age, _ := strconv.Atoi(response.Header.Get(secretAgeHeader)) // 0 if there is none
-		return &Refusal{host, response.StatusCode, reason, age}
+		return &Refusal{host, response.StatusCode, reason, secretAgeOf(response)}
 	case reason == ErrRemoved.Error():
 		return ErrRemoved
 	}
 	return ErrReplaced
 }
 
+func secretAgeOf(response *http.Response) int {
+	age, _ := strconv.Atoi(response.Header.Get(secretAgeHeader)) // 0 if there is none
+	return age
+}
+
 // Refusal is the error of a call that was answered, with another HTTP status than OK.
 type Refusal struct {
 	Host, Status int
 	Reason       string
-	// SecretAge is that of the host's secret, if it has turned the caller's down.
+	// SecretAge is that of the host's secret.
 	SecretAge int
 }
 
@@ -404,12 +411,7 @@ func (c *Client) call(ctx context.Context, host int, path string, in, out any) e
 		ctx, cancel = context.WithTimeout(ctx, glanceTimeout)
 		defer cancel()
 	}
-	request, err := c.request(ctx, host, path, in)
-	if err != nil {
-		return err
-	}
-	request.Close = !c.keep
-	response, err := c.http.Do(request)
+	response, err := c.send(ctx, host, path, in)
 	if err != nil {
 		return err
 	}
@@ -424,6 +426,24 @@ func (c *Client) call(ctx context.Context, host int, path string, in, out any) e
 	decoder := json.NewDecoder(response.Body)
 	decoder.UseNumber()
 	return decoder.Decode(out)
+}
+
+// send makes a request, and makes it again if it was turned down for a secret whose successor the folder can fetch.
+func (c *Client) send(ctx context.Context, host int, path string, in any) (*http.Response, error) {
+	shown := c.cluster.SecretAge()
+	request, err := c.request(ctx, host, path, in)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = !c.keep
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	} else if age := secretAgeOf(response); age <= shown || !c.followSecret(ctx, age) || response.StatusCode != http.StatusUnauthorized {
+		return response, nil
+	}
+	_ = response.Body.Close() // it has only the refusal
+	return c.send(ctx, host, path, in)
 }
 
 // Each calls do for many hosts at once, and gives the errors by host.

@@ -29,7 +29,7 @@ const (
 	signatureHeader = "Instep-Signature"
 	// senderHeader has the id and the generation of a host for whose machine the caller speaks.
 	senderHeader = "Instep-Sender"
-	// secretAgeHeader lets a caller that is turned down tell which side is out of date.
+	// secretAgeHeader lets a caller tell which side is out of date.
 	secretAgeHeader = "Instep-Secret-Age"
 )
 
@@ -56,6 +56,9 @@ func IsSigned(c *deploy.Cluster, r *http.Request) bool {
 func Guard(c *deploy.Cluster, limit int64, mayLook func(*http.Request) bool, next http.Handler) http.Handler {
 	issued := &challenges{prefix: rand.Text() + "-", spent: map[uint64]bool{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(signatureHeader) != "" {
+			w.Header().Set(secretAgeHeader, strconv.Itoa(c.SecretAge()))
+		}
 		switch meant, gone := r.Header.Get(ClusterHeader), departureOf(c, r); {
 		case meant != "" && meant != c.ID:
 			http.Error(w, "the process at this address belongs to another cluster", http.StatusMisdirectedRequest)
@@ -74,8 +77,7 @@ func Guard(c *deploy.Cluster, limit int64, mayLook func(*http.Request) bool, nex
 		default:
 			reason := "the credentials are wrong or missing"
 			if r.Header.Get(signatureHeader) != "" {
-				reason += "; if a machine has been replaced since this folder was copied, take " + deploy.FileName + " from one that runs"
-				w.Header().Set(secretAgeHeader, strconv.Itoa(c.SecretAge()))
+				reason += "; if a machine has been replaced or removed since this folder was copied, take " + deploy.FileName + " from one that runs"
 			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="instep"`)
 			http.Error(w, reason, http.StatusUnauthorized)

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/ecdh"
 	"crypto/hpke"
 	"errors"
 
@@ -24,14 +23,12 @@ type SecretChange struct {
 	Sealed []byte             `json:"sealed"`
 }
 
-var secretKEM = hpke.DHKEM(ecdh.X25519())
-
 // SecretKey opens what was sealed for one process.
 type SecretKey struct{ private hpke.PrivateKey }
 
 // NewSecretKey makes a key.
 func NewSecretKey() (SecretKey, error) {
-	private, err := secretKEM.GenerateKey()
+	private, err := deploy.SecretKEM.GenerateKey()
 	return SecretKey{private}, err
 }
 
@@ -56,7 +53,7 @@ func (c *Client) SecretKey(ctx context.Context, host int) (hpke.PublicKey, error
 	if err := c.call(ctx, host, SecretKeyPath, nil, &public); err != nil {
 		return nil, err
 	}
-	return secretKEM.NewPublicKey(public)
+	return deploy.SecretKEM.NewPublicKey(public)
 }
 
 // ChangeSecret has a host's machine take one stage of the change to a secret.

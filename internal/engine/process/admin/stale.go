@@ -48,6 +48,6 @@ func RequireCurrent(ctx context.Context, c *deploy.Cluster) error {
 		return nil
 	}
 	name := c.Hosts[slices.Min(slices.Collect(maps.Keys(failed)))].Machine
-	return fmt.Errorf("%s is out of date: no host takes its credentials, as after a replacement or a new authority\n"+
+	return fmt.Errorf("%s is out of date: no host takes its credentials, as after a removal, a replacement or a new authority\n"+
 		"    hint: copy %s and ca.pem, if there is one, from a machine that runs, such as %s", c.Dir, deploy.FileName, name)
 }

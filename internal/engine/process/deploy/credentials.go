@@ -150,19 +150,25 @@ func sealer(secret string) cipher.AEAD {
 	return sealer
 }
 
-func (c *Cluster) sealCredentials() []byte {
-	text, _ := json.Marshal(c.credentials()) // it has only strings, numbers and Booleans
+// seal encrypts a value, which must have only strings, numbers and Booleans.
+func (c *Cluster) seal(value any) []byte {
+	text, _ := json.Marshal(value)
 	return sealer(c.Current().Secret).Seal(nil, nil, text, nil)
 }
 
-func (c *Cluster) unseal(sealed []byte) (given credentials, err error) {
+// open undoes seal.
+func (c *Cluster) open(sealed []byte, value any) error {
 	for _, secret := range append(c.Secrets(), c.Secret) {
 		if text, err := sealer(secret).Open(nil, nil, sealed, nil); err == nil {
-			err := json.Unmarshal(text, &given)
-			return given, err
+			return json.Unmarshal(text, value)
 		}
 	}
-	return given, errors.New("the roster's credentials were not sealed with the secret in this folder's " + FileName)
+	return errors.New("the roster's credentials were not sealed with the secret in this folder's " + FileName)
+}
+
+func (c *Cluster) unseal(sealed []byte) (given credentials, _ error) {
+	err := c.open(sealed, &given)
+	return given, err
 }
 
 // takeCredentials adopts sealed ones, if they are of a later rotation.

@@ -33,9 +33,7 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 	}
 	if known := c.Current(); next.edition().lags(known.edition()) {
 		// Someone has put an earlier copy in the file's place, or one that has only some of the changes.
-		if ageOf(next.Secret) < ageOf(known.Secret) {
-			next.Secret, next.OtherSecrets = known.Secret, known.OtherSecrets
-		}
+		next.takeLaterSecrets(append([]string{known.Secret}, known.OtherSecrets...))
 		next.OtherSecrets = slices.DeleteFunc(slices.Clone(next.OtherSecrets), func(s string) bool { return ageOf(s) < known.oldestSecret() })
 		if next.Rotation > known.Rotation { // no machine need have confirmed that rotation, and its password may have ended
 			next.TLS.CertRotation = min(next.TLS.CertRotation, known.TLS.CertRotation)

@@ -10,7 +10,7 @@ import (
 // passedVariables are those that tune a cluster's programs. None of them holds a credential.
 var passedVariables = []string{
 	"PATH", "TZ", "LANG", "GOGC", "GOMAXPROCS", "GOMEMLIMIT", "GODEBUG", "GOTRACEBACK",
-	"INSTEP_KEYS", "INSTEP_BALANCE", "INSTEP_CLIENT_THREAD",
+	KeysVariable, "INSTEP_BALANCE", "INSTEP_CLIENT_THREAD",
 }
 
 // Environment is that of a program in a cluster's folder. Another user's program gets nothing private of root's.

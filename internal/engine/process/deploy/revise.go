@@ -23,7 +23,7 @@ type Roster struct {
 
 // Roster is the cluster's hosts, nodes and credentials.
 func (c *Cluster) Roster() Roster {
-	return Roster{ID: c.ID, Revision: c.Revision, Hosts: c.Hosts, Nodes: c.Nodes, Shares: c.ShareRows, Credentials: c.sealCredentials()}
+	return Roster{ID: c.ID, Revision: c.Revision, Hosts: c.Hosts, Nodes: c.Nodes, Shares: c.ShareRows, Credentials: c.seal(c.credentials())}
 }
 
 // With is the cluster under another roster, or c itself if that is not newer.

@@ -46,11 +46,19 @@ func mac(secret string, message []byte) []byte {
 }
 
 // Departures is how often a host has been replaced, or has left the cluster with its machine. It never falls.
-func (c *Cluster) Departures() (count int) {
+func (c *Cluster) Departures() int {
+	count := c.replacements()
 	for _, h := range c.Hosts {
-		if count += max(h.Generation-1, 0); c.WasRemoved(h.Machine) {
+		if c.WasRemoved(h.Machine) {
 			count++
 		}
+	}
+	return count
+}
+
+func (c *Cluster) replacements() (count int) {
+	for _, h := range c.Hosts {
+		count += max(h.Generation-1, 0)
 	}
 	return count
 }
@@ -112,4 +120,11 @@ func (c *Cluster) TakeSecret(secret string, stage SecretStage) error {
 		return errors.New("another change of the secret has come between")
 	}
 	return nil
+}
+
+// takeLaterSecrets takes the Secrets of another copy of the cluster file, if that shows a later one.
+func (c *Cluster) takeLaterSecrets(secrets []string) {
+	if len(secrets) > 0 && ageOf(secrets[0]) > ageOf(c.Secret) {
+		c.Secret, c.OtherSecrets = secrets[0], secrets[1:]
+	}
 }

@@ -47,6 +47,7 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 	}
 	defer lock.Release()
 	lock.ObeyStop()
+	m.DropFolderKey()
 	if found {
 		if err := m.Found(name); err != nil {
 			return err

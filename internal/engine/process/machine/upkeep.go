@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -41,7 +42,11 @@ func (m Machine) catchUpWhenBehind(ctx context.Context, machine string, behind <
 	}
 }
 
-// repairWhenSilent asks for the repair of the machines to which this one's hosts have had no working link for repair_after.
+// RenewalNote is a file that says that a repair from this folder has yet to end the secret.
+func (m Machine) RenewalNote() string { return filepath.Join(m.Dir, "run", "renew-secret") }
+
+// repairWhenSilent asks for the repair of the machines to which this one's hosts have had no working link for repair_after,
+// and for the end of an earlier one.
 func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog.Logger) {
 	since := map[string]time.Time{}
 	for Sleep(ctx, rosterEvery) == nil {
@@ -56,7 +61,7 @@ func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog
 				args = append(args, "--silent="+name)
 			}
 		}
-		if len(args) > 1 {
+		if len(args) > 1 || exists(m.RenewalNote()) {
 			m.runTool(ctx, log, machine, lastRetry, args...)
 		}
 	}
