@@ -14,5 +14,12 @@ That sufficed until `rotate` came to [finish without a dead machine](../absent-m
 
 **Test.** `TestTriesThatAMinorityTookDoNotUndoALaterRotation`. Two tests of rival tries need a tie, which a majority's try no longer gives. Their second try now reaches one machine, and their assertions are the same.
 
-**What is left,** by a reading. A try that hears a majority, and is cut off before a majority has taken it, skips as many numbers, and can still tie with or outrank a later one. So can a minority's tries against the certificate that `replace` or `resize` renews.
-Closing that takes a round of promises before the change.
+## A try that was cut off
+
+Skipping numbers left a hole, which the manual listed as a limit. A try that heard a majority, and was cut off before a majority had taken it, skipped as many numbers, and could tie with or outrank a later one. So could a minority's tries against the certificate that `replace` or `resize` renews.
+
+**Fix.** A change of the credentials takes its number from a ballot that most machines have promised, as for [a move](one-cut-link-makes-two-rival-repairs.md). Ballots are a million apart, and a try without a majority adds one. That replaced the skipping.
+
+**Test.** `TestARotationThatWasCutOffDoesNotUndoALaterOne`.
+
+**Cost.** One more call and one flushed file on each machine with nodes, for each step. The numbers of rotations are now about 10^15. Hosts of 0.5.0 keep no promises, so with those the number comes from the tool's clock. Two `rotate` commands at once are still not ordered.

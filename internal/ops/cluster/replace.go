@@ -74,8 +74,8 @@ func (f *Folder) replace(ctx context.Context, addresses map[string]string, isRes
 	if _, err := withAddresses(f.Cluster, addresses); err != nil {
 		return nil, err
 	}
-	held, err := f.catchUp(ctx, staying, r.Machines)
-	if err != nil {
+	held, silent := f.survey(ctx, staying)
+	if err := f.buildOnSurvey(held, silent, r.Machines); err != nil {
 		return nil, err
 	}
 	planned, err := withAddresses(f.Cluster, addresses)
@@ -97,10 +97,16 @@ func (f *Folder) replace(ctx context.Context, addresses map[string]string, isRes
 	} else if err := f.refuseLiveMajority(ctx, leaving); err != nil {
 		return nil, err
 	}
+	rotation := 0
+	if f.TLS.Member != (deploy.Pair{}) {
+		if rotation, err = f.claimRotation(ctx, slices.DeleteFunc(slices.Clone(staying), func(h int) bool { return silent[h] != nil })); err != nil {
+			return nil, err
+		}
+	}
 	f.relieve(ctx, leaving)
 	// A machine that an earlier run has moved may have started since.
 	present := slices.DeleteFunc(f.HostIDs(), func(h int) bool { return slices.Contains(leaving, h) })
-	failed, err := f.publish(ctx, present, held, func(c *deploy.Cluster) error { return r.move(c, addresses) })
+	failed, err := f.publish(ctx, present, held, func(c *deploy.Cluster) error { return r.move(c, addresses, rotation) })
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +146,7 @@ func withAddresses(c *deploy.Cluster, addresses map[string]string) (_ *deploy.Cl
 }
 
 // move puts the new addresses into a cluster file, and into its certificate.
-func (r *Replacement) move(c *deploy.Cluster, addresses map[string]string) error {
+func (r *Replacement) move(c *deploy.Cluster, addresses map[string]string, rotation int) error {
 	next, err := withAddresses(c, addresses)
 	if err != nil || next == c {
 		return err
@@ -149,7 +155,7 @@ func (r *Replacement) move(c *deploy.Cluster, addresses map[string]string) error
 	if c.TLS.Member == (deploy.Pair{}) {
 		return nil
 	}
-	c.Rotation++
+	c.Rotation = max(c.Rotation, rotation) + 1
 	// A missing key must not keep a dead machine in its groups. Peers do not check addresses.
 	if err = recertify(c); errors.Is(err, errNoKey) {
 		r.Warning = fmt.Sprintf("Clients that use TLS will refuse the new addresses until you run \"instep rotate certificate\", since %v\n", err)

@@ -89,9 +89,21 @@ func (f *Folder) areMost(hosts []int) bool {
 	return 2*len(f.machinesOf(f.ofActiveMachines(hosts))) > len(f.machinesOf(f.ofActiveMachines(f.HostIDs())))
 }
 
+// ballotGap is the least distance of two ballots. Their numbers are also those of rotations, and a try without a majority adds one.
+const ballotGap = 1_000_000
+
+// nextBallot gives one that is above all that the proposer knows. The clock only saves a round.
+func (p *proposer) nextBallot() deploy.Ballot {
+	known := max(p.highest, int64(p.Rotation), time.Now().UnixMicro())
+	return deploy.Ballot{Number: (known/ballotGap + 1) * ballotGap, Basis: p.Roster()}
+}
+
 // choose gives the cluster that most machines have accepted. That is next, unless they may have accepted another change that the folder lacks.
 func (p *proposer) choose(ctx context.Context, voters []int, next *deploy.Cluster) (*deploy.Cluster, error) {
-	ballot := deploy.Ballot{Number: max(p.highest+1, time.Now().UnixMicro()), Basis: p.Roster()} // the clock only saves a round
+	ballot := p.nextBallot()
+	if next.Rotation > p.Rotation { // it has a new certificate
+		next.Rotation = int(ballot.Number)
+	}
 	last, err := p.poll(ctx, voters, ballot)
 	if err != nil {
 		return nil, err

@@ -68,7 +68,11 @@ func (f *Folder) ShowClients(ctx context.Context, own *deploy.Pair, name string)
 		var names []string
 		for _, n := range c.Nodes {
 			host, _, _ := deploy.SplitAddr(c.AnnouncedAddr(n, 0)) // the cluster file has been checked
-			names = append(names, cmp.Or(name, host))
+			if names = append(names, cmp.Or(name, host)); n.Goal != "" {
+				goal := c.Hosts[c.HostsOf(n.Goal)[0]]
+				host, _, _ = deploy.SplitAddr(goal.Announced(goal.Peer))
+				names = append(names, cmp.Or(name, host))
+			}
 		}
 		return own.CheckFor(names, time.Now())
 	})
@@ -169,19 +173,26 @@ func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster)
 			return errors.New("the cluster runs an earlier release, which cannot rotate; update it with \"instep up\" or \"instep plan\" first")
 		}
 		isAuthoritySettled := f.TLS.NextAuthority == "" && f.TLS.LastAuthority == ""
+		number, err := f.claimRotation(ctx, slices.DeleteFunc(f.HostIDs(), func(h int) bool { return silent[h] != nil }))
+		if err != nil {
+			return err
+		}
 		failed, err := f.publish(ctx, f.HostIDs(), held, func(c *deploy.Cluster) error {
 			before := *c
-			c.Rotation += f.leadOver(silent)
+			c.Rotation = max(c.Rotation, number)
 			err := step(c)
-			if c.Rotation != before.Rotation || c.Password != before.Password || c.LastPassword != before.LastPassword || c.TLS != before.TLS {
+			// Even a step that changes nothing must overrule what the silent machines may have.
+			if number > 0 && len(silent) > 0 || c.Password != before.Password || c.LastPassword != before.LastPassword || c.TLS != before.TLS {
 				c.Revision++
 				c.Rotation++
+			} else {
+				c.Rotation = before.Rotation
 			}
 			return err
 		})
 		if err != nil {
 			return err
-		} else if absent := f.absenceBehind(failed); absent != nil && (len(steps) == 1 || isAuthoritySettled && f.TLS.NextAuthority == "") {
+		} else if absent := f.absenceBehind(failed); absent != nil && number > 0 && (len(steps) == 1 || isAuthoritySettled && f.TLS.NextAuthority == "") {
 			return absent // no step builds on it, and the roster spreads by itself
 		} else if err := f.unconfirmed(failed); err != nil {
 			return err
@@ -190,14 +201,19 @@ func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster)
 	return nil
 }
 
-// leadOver is how many numbers a rotation skips. Silent machines may have taken tries that were then abandoned, and the
-// higher number wins when they return. So a change that builds on most machines goes beyond any count of such tries.
-// Two of those changes have a machine in common, and the later builds on the earlier.
-func (f *Folder) leadOver(silent map[int]error) int {
-	const mostTries = 1_000_000
-	heard := f.machinesOf(slices.DeleteFunc(f.HostIDs(), func(h int) bool { return silent[h] != nil }))
-	if all := len(f.Machines()); len(heard) < all && 2*len(heard) > all {
-		return mostTries
+// claimRotation gives the number for a change of the credentials. The higher number wins wherever two changes meet. So most machines
+// promise one that is above all that any earlier change can have, even one that was cut off. Without them it gives 0.
+func (f *Folder) claimRotation(ctx context.Context, heard []int) (int, error) {
+	voters := f.OnePerMachine(f.ofActiveMachines(heard))
+	if f.Local() || !f.areMost(voters) {
+		return 0, nil
 	}
-	return 0
+	p := &proposer{Folder: f}
+	for {
+		ballot := p.nextBallot()
+		_, err := p.poll(ctx, voters, ballot)
+		if !errors.Is(err, deploy.ErrOvertaken) { // that is a higher promise, which the next ballot passes
+			return int(ballot.Number), err
+		}
+	}
 }

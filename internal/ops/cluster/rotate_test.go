@@ -400,3 +400,38 @@ func TestTriesThatAMinorityTookDoNotUndoALaterRotation(t *testing.T) {
 		}
 	}
 }
+
+// setBack gives a machine that is off an earlier cluster file, as if it had never had a later one.
+func (f *fleet) setBack(earlier *Folder) {
+	succeed(f.t, earlier.Save())
+}
+
+func TestARotationThatWasCutOffDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "clients")
+	own := must(deploy.Certify(must(deploy.NewAuthority("own")), "store.example:1"))
+	requireDone := func(err error) {
+		t.Helper()
+		if _, isDone := errors.AsType[*Absent](err); !isDone {
+			t.Fatal(err)
+		}
+	}
+	// Two tries hear m1 and m2, and only m2 takes them.
+	earlier := f.file(1)
+	f.stop(0)
+	for range 2 {
+		requireDone(f.file(2).ShowClients(t.Context(), &own, "store.example"))
+	}
+	f.stop(1, 2)
+	f.setBack(earlier)
+	f.start(0)
+	f.start(1)
+	requireDone(f.RotatePassword(t.Context(), "second"))
+	f.start(2)
+	succeed(t, f.FinishRotation(t.Context()))
+	for m := range 3 {
+		if file := f.file(m); file.Accepts("first") || file.Password != "second" {
+			t.Errorf("machine %d has the passwords %q and %q", m, file.Password, file.LastPassword)
+		}
+	}
+}
