@@ -53,7 +53,7 @@ func (c *conn) login(e *respio.Encoder, user, password []byte) bool {
 		c.mayRestore = true
 		return true
 	}
-	if cluster.WithholdsPasswords() {
+	if !cluster.ReviewPasswords() {
 		e.Error("LOADING this host takes no password until it has reached a majority of a group")
 		if !c.known {
 			c.end() // the commands behind the login would be told that it had no password

@@ -26,3 +26,13 @@ The host asks before it opens its ports for clients, so an ordinary restart refu
 **Cost.** A host that starts in a minority refuses the right password too, also for `/metrics`, and starts up to 2 s later if the others' packets are lost. A majority that starts on earlier files takes their password until it hears of a later one.
 
 That shut every client out of a design that serves with a minority, until the other machines were back or replaced. So the machines that `run --absent` names are not counted.
+
+## Earlier files on most machines
+
+The second record was dismissed too soon. One slip, such as a tool for configuration that has a stale copy, gives all machines an earlier `cluster.toml` and leaves the rest of their folders.
+
+**Fix.** A machine keeps its credentials and secrets in `run/credentials.json` too, and a host that starts takes the later of the two (`deploy/kept.go`).
+
+**Test.** `TestEarlierFilesOnAllMachinesBringNoPasswordBack`. The two tests above now delete that copy as well, so that they still test the comparison.
+
+**What no fix can do.** If most of a group's disks go back whole, and no other machine answers, they see just what they saw before the rotation. Their data has gone back too.

@@ -87,7 +87,11 @@ func (s *server) openAdmin() error {
 func guard(c *deploy.Cluster, next http.Handler) http.Handler {
 	return admin.Guard(c, maxAdminBody, func(r *http.Request) bool {
 		_, password, _ := r.BasicAuth()
-		return r.Method == http.MethodGet && c.Accepts(password)
+		if r.Method != http.MethodGet {
+			return false
+		}
+		c.ReviewPasswords() // a host without a majority must still be watched
+		return c.Accepts(password)
 	}, next)
 }
 

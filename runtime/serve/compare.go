@@ -74,7 +74,7 @@ func (p *comparison) askAll() {
 	p.mu.Lock()
 	due := slices.DeleteFunc(slices.Clone(p.others), func(other int) bool { return p.heard[other] || p.late[other] })
 	p.mu.Unlock()
-	admin.Each(due, p.compareWith)
+	admin.Each(due, func(other int) error { return p.compareWith(p.asking, other) })
 }
 
 // ask comes just before the boot, when others can ask too. It goes on asking the silent ones.
@@ -93,18 +93,18 @@ func (p *comparison) ask() {
 
 func (p *comparison) keepAsking(other int) {
 	pause := firstComparePause
-	for machine.Sleep(p.asking, pause) == nil && p.compareWith(other) != nil {
+	for machine.Sleep(p.asking, pause) == nil && p.compareWith(p.asking, other) != nil {
 		pause = min(2*pause, lastComparePause)
 	}
 }
 
-func (p *comparison) compareWith(other int) error {
+func (p *comparison) compareWith(ctx context.Context, other int) error {
 	client, err := admin.NewClient(p.machine.Current()) // the other may have a new address
 	if err != nil {
 		return err
 	}
 	asked := time.Now()
-	theirs, err := client.Compare(p.asking, other, p.offer())
+	theirs, err := client.Compare(ctx, other, p.offer())
 	if err == nil {
 		return p.hear(other, theirs)
 	}
@@ -159,17 +159,23 @@ func (p *comparison) judge() {
 	}
 }
 
-// vouchesFor reports whether a node may rely on what has been heard. Embedded and absent nodes need not be. It needs the lock.
+// vouchesFor reports whether a node may rely on what has been heard. It needs the lock.
 func (p *comparison) vouchesFor(own deploy.Node) bool {
+	return len(p.others) == 0 ||
+		p.areMost(p.machine.Cluster, own.Group, func(host int) bool { return p.heard[host] }) && p.hasAsked && p.secretAge <= p.machine.SecretAge()
+}
+
+// areMost reports whether the host and those that it has heard are most of a group. Embedded and absent nodes need not be heard.
+func (p *comparison) areMost(c *deploy.Cluster, group int, isHeard func(host int) bool) bool {
 	lead := 0
-	for _, n := range p.machine.Group(own.Group) {
-		if p.heard[n.Host] || n.Host == own.Host {
+	for _, n := range c.Group(group) {
+		if n.Host == p.host || isHeard(n.Host) {
 			lead++
-		} else if h := p.machine.Hosts[n.Host]; !h.Embedded && !slices.Contains(p.absent, h.Machine) {
+		} else if h := c.Hosts[n.Host]; !h.Embedded && !slices.Contains(p.absent, h.Machine) {
 			lead--
 		}
 	}
-	return len(p.others) == 0 || lead > 0 && p.hasAsked && p.secretAge <= p.machine.SecretAge()
+	return lead > 0
 }
 
 // oldDisks is how many old disks a node must allow for: the highest of the value that its host started with and the

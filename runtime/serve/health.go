@@ -69,6 +69,7 @@ func (s *server) sampleHealth() {
 	if s.gossip != nil {
 		s.gossip.Vouch(s.isWell)
 	}
+	s.contact.sample(s.config.Cluster, s.isWell)
 	h, unheard := s.health, s.whyUnheard()
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -97,7 +97,7 @@ func (s *server) packLate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	old := &server{config: s.config, machine: machine.Machine{Cluster: before}, health: s.health, started: s.started, lock: s.lock, comparison: s.comparison,
+	old := &server{config: s.config, machine: machine.Machine{Cluster: before}, health: s.health, started: s.started, lock: s.lock, comparison: s.comparison, contact: s.contact,
 		recalls: s.recalls, errands: s.errands, stopped: make(chan struct{}), parent: s.parent}
 	old.config.Cluster, old.config.Accept = before, old.acceptLoss
 	old.config.Needs = old.needs(s.config.Design.Schema)

@@ -57,6 +57,7 @@ type server struct {
 	listenHost  string   // see that function
 	health      *health  // any goroutine may use it
 	comparison  *comparison
+	contact     *contact
 	nextSample  time.Duration
 	troubles    troubles
 	referee     freshness.Referee
@@ -116,6 +117,11 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	}
 	messages := outlet.New(log)
 	log = messages.Logger().With("host", o.id)
+	if !m.Local() {
+		if err := m.RecallCredentials(); err != nil {
+			log.Warn("cannot keep a second copy of the credentials", "reason", err)
+		}
+	}
 	comparison := newComparison(m, o.id, o.absent, log)
 	comparison.askAll()
 	m.Settings = m.Current().Settings
@@ -133,6 +139,7 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	}
 	s.parent = &handover.Parent{Cluster: m.Cluster, ID: o.id}
 	s.comparison = comparison
+	s.contact = newContact(comparison, m.Replicas > 1 && d.Declared.Status.Leader != "" && d.Declared.Status.Trusted != "")
 	s.closers = append(s.closers, s.comparison.stop)
 	if err := s.openDisk(); err != nil {
 		s.close()

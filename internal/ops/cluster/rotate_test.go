@@ -252,7 +252,7 @@ func TestAMachineThatStartsOnAnEarlierFileRefusesAnEndedPassword(t *testing.T) {
 	f := newFleet(t, 3, "peers")
 	earlier := f.endFirstPassword()
 	f.stop(0, 1, 2)
-	succeed(t, earlier.Save())
+	f.setBack(earlier)
 	f.start(0)
 	if code, _ := get(f.Folder, 0, "GET", "/metrics", "first"); code != 401 {
 		t.Errorf("alone, the ended password gets %d", code)
@@ -272,11 +272,28 @@ func TestAMinorityOfEarlierFilesDoNotVouchForEachOther(t *testing.T) {
 	other := f.file(1)
 	earlier := f.endFirstPassword()
 	f.stop(0, 1, 2, 3, 4)
-	succeed(t, earlier.Save(), other.Save())
+	f.setBack(earlier)
+	f.setBack(other)
 	f.start(0)
 	f.start(1)
 	if code, _ := get(f.Folder, 1, "GET", "/metrics", "first"); code != 401 {
 		t.Errorf("the ended password gets %d", code)
+	}
+}
+
+func TestEarlierFilesOnAllMachinesBringNoPasswordBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "peers")
+	files := []*Folder{f.file(1), f.file(2), f.endFirstPassword()}
+	f.stop(0, 1, 2)
+	for _, earlier := range files {
+		succeed(t, earlier.Save())
+	}
+	f.start(0)
+	f.start(1)
+	old, _ := get(f.Folder, 1, "GET", "/metrics", "first")
+	if now, _ := get(f.Folder, 1, "GET", "/metrics", "second"); old != 401 || now != 200 {
+		t.Errorf("the ended password gets %d, and the present one %d", old, now)
 	}
 }
 
@@ -403,7 +420,7 @@ func TestTriesThatAMinorityTookDoNotUndoALaterRotation(t *testing.T) {
 
 // setBack gives a machine that is off an earlier cluster file, as if it had never had a later one.
 func (f *fleet) setBack(earlier *Folder) {
-	succeed(f.t, earlier.Save())
+	succeed(f.t, earlier.Save(), os.Remove(earlier.KeptFile()))
 }
 
 func TestARotationThatWasCutOffDoesNotUndoALaterOne(t *testing.T) {

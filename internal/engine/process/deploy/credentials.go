@@ -25,6 +25,7 @@ type watchedFile struct {
 	dir, id string
 	// withheld says that the file may be an earlier copy, so that its passwords may have ended.
 	withheld atomic.Bool
+	review   atomic.Pointer[func() bool]
 
 	mu     sync.Mutex
 	seen   os.FileInfo
@@ -93,12 +94,21 @@ func (c *Cluster) Knowing(host int) *Cluster {
 // WithholdPasswords says whether this process is to accept no password at all. The cluster must come from Load.
 func (c *Cluster) WithholdPasswords(withheld bool) { c.TLS.file.withheld.Store(withheld) }
 
-// WithholdsPasswords reports whether Accepts refuses even the right password, for now.
-func (c *Cluster) WithholdsPasswords() bool { return c.TLS.file != nil && c.TLS.file.withheld.Load() }
+// ReviewPasswordsWith gives ReviewPasswords a way to ask other machines. The cluster must come from Load.
+func (c *Cluster) ReviewPasswordsWith(review func() bool) { c.TLS.file.review.Store(&review) }
+
+// ReviewPasswords comes before Accepts, and may wait for other machines. It reports whether a client's login can be judged now.
+func (c *Cluster) ReviewPasswords() bool {
+	if c.TLS.file == nil {
+		return true
+	}
+	review := c.TLS.file.review.Load()
+	return !c.TLS.file.withheld.Load() && (review == nil || (*review)())
+}
 
 // Accepts reports whether a client may use a password.
 func (c *Cluster) Accepts(password string) bool {
-	if c.WithholdsPasswords() {
+	if c.TLS.file != nil && c.TLS.file.withheld.Load() {
 		return false
 	}
 	c = c.Current()
@@ -110,12 +120,12 @@ func (c *Cluster) Accepts(password string) bool {
 	return is(c.Password) || c.LastPassword != "" && is(c.LastPassword)
 }
 
-// PasswordCheck is Accepts, or nil if clients need no password.
+// PasswordCheck is ReviewPasswords and Accepts, or nil if clients need no password.
 func (c *Cluster) PasswordCheck() func(password string) bool {
 	if c.Password == "" {
 		return nil
 	}
-	return c.Accepts
+	return func(password string) bool { return c.ReviewPasswords() && c.Accepts(password) }
 }
 
 // credentials is what a rotation may change.

@@ -3,6 +3,7 @@ package deploy
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -56,10 +57,13 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	} else if bytes.Equal(before, after) {
-		return next, SyncDir(c.Dir) // whoever saved this may have been killed before it was durable
+		return next, errors.Join(SyncDir(c.Dir), next.renewKept()) // whoever saved this may have been killed before it was durable
 	}
 	defer c.Current() // so that this process knows the new edition before anyone can put an earlier one in its place
-	return next, next.Save()
+	if err := next.Save(); err != nil {
+		return nil, err
+	}
+	return next, next.renewKept()
 }
 
 // edition has the numbers of a cluster file that only rise.

@@ -1,0 +1,58 @@
+package resize_test
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+
+	"instep/internal/engine/process/machine"
+)
+
+// sendLogin sends a password to a node, and gives a way to wait for the reply.
+func (f *fleet) sendLogin(node int, password string) (reply func() string) {
+	conn, err := net.Dial("tcp", f.open("tool").Nodes[node].Client)
+	f.must(err)
+	_, err = fmt.Fprintf(conn, "*2\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n", len(password), password)
+	f.must(err)
+	return func() string {
+		line, err := bufio.NewReader(conn).ReadString('\n')
+		f.must(err, conn.Close())
+		return strings.TrimSpace(line)
+	}
+}
+
+// missedRotation gives a cluster in which m3 has been paused since before the password "first" was changed, and ended.
+func missedRotation(t *testing.T) *fleet {
+	f := found(t, "kv", 3, loneGroup+"\npassword = 'first'")
+	f.eventually("m3 takes the password", func() bool { return f.sendLogin(2, "first")() == "+OK" })
+	f.hang("m3")
+	f.instep("rotate", "password", "--password", "second").ends(0)
+	f.instep("rotate", "finish").ends(3)
+	return f
+}
+
+func TestAHostThatWakesTakesNoEndedPassword(t *testing.T) {
+	t.Parallel()
+	f := missedRotation(t)
+	reply := f.sendLogin(2, "first")
+	f.signal("m3", machine.HostLock(2), syscall.SIGCONT)
+	if got := reply(); got == "+OK" {
+		t.Error("it has taken the ended password")
+	}
+	f.eventually("it takes the new password", func() bool { return f.sendLogin(2, "second")() == "+OK" })
+}
+
+func TestAHostThatReachesNobodyTakesNoEndedPassword(t *testing.T) {
+	t.Parallel()
+	f := missedRotation(t)
+	f.cutPower("m1")
+	f.cutPower("m2")
+	f.signal("m3", machine.HostLock(2), syscall.SIGCONT)
+	f.requireSaid(f.sendLogin(2, "first")(), "-LOADING")
+	f.start("m1")
+	f.eventually("it takes the new password", func() bool { return f.sendLogin(2, "second")() == "+OK" })
+	f.requireSaid(f.sendLogin(2, "first")(), "-WRONGPASS")
+}
