@@ -45,9 +45,13 @@ type joinCmd struct {
 func (c *joinCmd) Run(ctx context.Context, out *Output) error {
 	m := deploy.Machine{Name: c.Machine, Address: c.Address, Zone: c.Zone, Port: int(c.Port), Announce: c.Announce}
 	f, err := cluster.Join(ctx, c.Cluster, c.Token, c.Dir, m)
-	if err != nil {
+	said := "Machine " + c.Machine + " is in the cluster."
+	if errors.Is(err, cluster.ErrUnvouched) {
+		said = "Machine " + c.Machine + " has joined before, and starts. No other answers, so it will stop if it has been removed since."
+	} else if err != nil {
 		return out.resizeError(err)
-	} else if err := out.Result(notice{"joined", "Machine " + c.Machine + " is in the cluster."}); err != nil || ctx.Err() != nil {
+	}
+	if err := out.Result(notice{"joined", said}); err != nil || ctx.Err() != nil {
 		return err
 	}
 	return syscall.Exec(f.Binary(), []string{f.Binary(), "run", "--dir", f.Dir, "--machine", c.Machine}, os.Environ())

@@ -110,6 +110,7 @@ func TestARemovedMachineKeepsNoPower(t *testing.T) {
 				t.Error("the new password can be fetched with the removed machine's secret")
 			}
 			f.instep("rotate", "finish").ends(0)
+			f.requireSaid(f.joinWith(earlier, "m3").ends(2), "m3 is no longer in the cluster")
 			f.requireShutOut("m3", "machine m3 was removed", "the-second")
 		})
 	}

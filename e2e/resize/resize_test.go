@@ -286,6 +286,7 @@ func TestWhatJoinRefuses(t *testing.T) {
 	f.requireSaid(f.joinWith(with("9"+good.Token), "m3").ends(2), "of another cluster")
 	f.requireSaid(f.joinWith(with(f.open("tool").NewToken(good.Expires.AddDate(0, 0, -1)).String()), "m3").ends(2), "has expired")
 	f.requireSaid(f.joinWith(good, "m3", "--machine", "m2").ends(2), "has a machine m2 already")
+	f.requireSaid(f.joinWith(good, "m3", "--machine", strings.Repeat("m", 300)).ends(2), "up to 200")
 	f.requireSaid(f.joinWith(good, "m3", "--zone", "a").ends(2), "has no zone")
 	f.must(os.MkdirAll(filepath.Join(f.dir("m3"), "bin"), 0o700))
 	f.requireSaid(f.joinWith(good, "m3").ends(2), "is not empty")

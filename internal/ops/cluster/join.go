@@ -50,7 +50,7 @@ func (f *Folder) Invite(ctx context.Context, valid time.Duration) (*Invitation, 
 }
 
 // Join makes dir the folder of a machine, which is a spare in the cluster that has a host at an address.
-// If the folder is that already, it asks nobody, and needs no valid token.
+// If the folder is that already, it needs no valid token. If no other machine answers then, it gives the folder and ErrUnvouched.
 func Join(ctx context.Context, address, token, dir string, m deploy.Machine) (*Folder, error) {
 	var held *Folder // what the folder has from before
 	if exists(filepath.Join(dir, deploy.FileName)) {
@@ -58,7 +58,7 @@ func Join(ctx context.Context, address, token, dir string, m deploy.Machine) (*F
 		if held, err = Open(dir); err != nil {
 			return nil, err
 		} else if joined, _ := held.Join(m); joined == held.Cluster { // any refusal is for the token's cluster to make
-			return held, nil
+			return held, held.requireMember(ctx, m.Name)
 		}
 	}
 	if err := fill(ctx, address, token, dir, m, held); err != nil {
@@ -82,6 +82,29 @@ func Join(ctx context.Context, address, token, dir string, m deploy.Machine) (*F
 	}
 	f.spread(ctx)
 	return f, nil
+}
+
+// ErrUnvouched says that a machine has joined, and may have been removed since.
+var ErrUnvouched = errors.New("no other machine answers")
+
+// requireMember asks the others whether a machine, whose folder this is, still belongs to the cluster.
+func (f *Folder) requireMember(ctx context.Context, name string) error {
+	own := f.Hosts[f.HostsOf(name)[0]]
+	f.admin.SpeakFor(own.ID, own.Generation)
+	others := slices.DeleteFunc(f.OnePerMachine(f.HostIDs()), func(h int) bool { return f.Hosts[h].Machine == name })
+	failed := admin.Each(others, func(host int) error {
+		_, err := f.admin.Status(ctx, host)
+		return err
+	})
+	for _, err := range failed {
+		if errors.Is(err, admin.ErrRemoved) || errors.Is(err, admin.ErrReplaced) {
+			return fmt.Errorf("%s is no longer in the cluster: %w\n    hint: join under another name, with an empty folder", name, err)
+		}
+	}
+	if len(failed) == len(others) {
+		return ErrUnvouched
+	}
+	return nil
 }
 
 // joinHere is the cluster with a machine, unless that is new and its host could not listen here.

@@ -26,7 +26,7 @@ func (c *Cluster) Join(m Machine) (*Cluster, error) {
 	p := c.plan()
 	p.Machines = append(p.Machines, m)
 	if !plainName.MatchString(m.Name) {
-		return nil, fmt.Errorf("machine %q needs a name made of letters, digits and . _ -", m.Name)
+		return nil, fmt.Errorf("machine %q needs a name made of up to 200 letters, digits and . _ -", m.Name)
 	} else if err := errors.Join(m.validateAddress(), p.validateZoneNames()); err != nil {
 		return nil, err
 	}

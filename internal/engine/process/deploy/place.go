@@ -58,7 +58,7 @@ type Plan struct {
 }
 
 var (
-	plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,199}$`) // it is part of the names of files
 	hostName  = regexp.MustCompile(`^[A-Za-z0-9:._-]+$`)
 	// dnsName has a last part that is no number, so a mistyped IP address is not one.
 	dnsName = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
@@ -246,7 +246,7 @@ func (p Plan) validate() error {
 	}
 	for i, m := range p.Machines {
 		if !plainName.MatchString(m.Name) || slices.ContainsFunc(p.Machines[:i], func(o Machine) bool { return o.Name == m.Name }) {
-			return fmt.Errorf("machine %q needs a name of its own, made of letters, digits and . _ -", m.Name)
+			return fmt.Errorf("machine %q needs a name of its own, made of up to 200 letters, digits and . _ -", m.Name)
 		}
 		if err := m.validateAddress(); err != nil {
 			return err

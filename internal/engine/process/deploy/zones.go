@@ -38,7 +38,7 @@ func (p Plan) validateZoneNames() error {
 			return fmt.Errorf("machine %s has no zone, and others have; name the zone of every machine, or of none", m.Name)
 		}
 		if !plainName.MatchString(m.Zone) {
-			return fmt.Errorf("machine %s needs a zone whose name is made of letters, digits and . _ -; %q is not one", m.Name, m.Zone)
+			return fmt.Errorf("machine %s needs a zone whose name is made of up to 200 letters, digits and . _ -; %q is not one", m.Name, m.Zone)
 		}
 	}
 	return nil
