@@ -13,7 +13,8 @@ import (
 type setCmd struct {
 	Assignments []string `arg:"" name:"key=value" help:"The keys are memory_mib, disk_mib, retain_mib, strict_writes, prefer_zone, old_disks, repair_after, eager_copies, no_check and no_copy. 0 and false are the defaults, or for prefer_zone, old_disks and repair_after nothing."`
 	folderFlag
-	Timeout time.Duration `default:"2m" help:"How long each round of restarts may take."`
+	Timeout        time.Duration `default:"2m" help:"How long each round of restarts may take."`
+	DepartedErased bool          `help:"For old_disks: vouch that no removed or replaced machine still has its cluster folder."`
 }
 
 func (c *setCmd) Run(ctx context.Context, out *Output) error {
@@ -32,7 +33,9 @@ func (c *setCmd) Run(ctx context.Context, out *Output) error {
 		return errors.Join(out.Result(notice{"incomplete", err.Error()}), Incomplete)
 	case err != nil:
 		return err
-	default:
-		return out.Result(notice{"set", "Every host " + done})
 	}
+	if err := f.RequireDepartedErased(c.Assignments); err != nil && !c.DepartedErased {
+		return out.clusterError(err)
+	}
+	return out.Result(notice{"set", "Every host " + done})
 }

@@ -1,7 +1,6 @@
 package resize_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,6 @@ import (
 
 	"instep/internal/engine/process/machine"
 	"instep/internal/ops/cluster"
-	"instep/internal/selftest/known"
 )
 
 func (f *fleet) hasLogged(name string, host int, text string) bool {
@@ -74,7 +72,7 @@ func threeEarlierDisks(t *testing.T) *fleet {
 	f.cutPower("m5")
 	f.eventually("the group serves without m5", func() bool { return f.status().Serving == 1 })
 	f.instep("resize", "--add", "m6", "--remove", "m5").ends(0)
-	f.instep("set", "old_disks=2").ends(0)
+	f.requireSaid(f.instep("set", "old_disks=2").ends(3), "with disks that go back: m5.")
 	f.eventually("k is written again", func() bool { return f.anyAnswers("tool", "OK", "SET", "k", "new") })
 	for _, name := range f.open("tool").Machines() {
 		f.cutPower(name)
@@ -113,10 +111,17 @@ func TestEarlierDisksHeedOneMachineThatKnowsBetter(t *testing.T) {
 	}
 }
 
-func TestEarlierDisksThatHearNobodyElseDoNotServe(t *testing.T) {
+func TestOldDisksIsNotInForceWhileARemovedMachineHasItsFolder(t *testing.T) {
 	t.Parallel()
-	f := threeEarlierDisks(t)
-	f.startEarlierHosts()
-	f.eventually("they serve", func() bool { return f.anyAnswers("m5", "old", "GET", "k") })
-	known.Issue(t, "old-settings-on-two-old-disks-split-the-replicas-for-good", errors.New("k has the value from before a confirmed write"))
+	f := found(t, "kv", 5, "groups = 1\nold_disks = 0\nno_check = true\nno_copy = true")
+	f.join("m6")
+	f.cutPower("m5")
+	f.eventually("the group serves without m5", func() bool { return f.status().Serving == 1 })
+	f.instep("resize", "--add", "m6", "--remove", "m5").ends(0)
+	f.instep("set", "old_disks=1").ends(0) // two are no majority
+	for _, assignment := range []string{"old_disks=2", "old_disks=2", "old_disks="} {
+		f.requireSaid(f.instep("set", assignment).ends(3), "with disks that go back: m5.")
+	}
+	f.must(os.RemoveAll(f.dir("m5")))
+	f.instep("set", "old_disks=2", "--departed-erased").ends(0)
 }

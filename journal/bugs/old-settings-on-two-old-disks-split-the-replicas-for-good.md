@@ -14,9 +14,12 @@ The same round of questions ends a password that a majority of earlier files wou
 
 **A wrong guess.** Sending the settings with the comparison of credentials looked enough. But a removal now renews the secret, so in this very case the comparison is refused.
 
-**What remains.** If no other machine of the group answers, the three still serve. All that they can see is what three whole disks see after a power cut with `old_disks = 0`, where they must serve.
+**If nobody else answers.** If no other machine of the group answers, the three still serve. All that they can see is what three whole disks see after a power cut with `old_disks = 0`, where they must serve.
 So no rule of theirs can tell the two apart. Without a removed machine this cannot happen, since old disks are then a minority.
+The mistake is thus the exit code 0 of `set`, which promised what the tool cannot know. It now saves the value, names the machines that have left, and exits with 3 until the operator vouches that their folders are gone.
+It does so whenever they and that many old disks are a majority, even if the value does not rise: the usual way here is a `set` that waits for a dead machine, its removal, and the same `set` again.
+The tester's script requires 0 of that `set` while it keeps the removed disk, so it now fails in its set-up. The first test below takes the same steps.
 
-**Tests.** `TestEarlierDisksHeedOneMachineThatKnowsBetter`, `TestAHostStartsWithTheSettingsThatItsDiskHasLost`, and for what remains `TestEarlierDisksThatHearNobodyElseDoNotServe`.
+**Tests.** `TestEarlierDisksHeedOneMachineThatKnowsBetter`, `TestAHostStartsWithTheSettingsThatItsDiskHasLost`, `TestOldDisksIsNotInForceWhileARemovedMachineHasItsFolder`.
 
 **Cost.** A host starts up to 2 s later while a peer hangs, or its packets are lost. A comparison has one more field, and a refusal one more header; 0.5.0 ignores both.
