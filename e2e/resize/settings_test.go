@@ -57,6 +57,20 @@ func TestAHostStartsWithTheSettingsThatItsDiskHasLost(t *testing.T) {
 	}
 }
 
+func TestACopiedClusterFileTakesNoSettingBack(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, loneGroup+"\nold_disks = 0")
+	earlier := f.open("m1")
+	f.instep("set", "old_disks=1", "strict_writes=true", "repair_after=1h").ends(0)
+	f.cutPower("m1")
+	f.must(earlier.Save())
+	f.holdTool("m1")
+	f.start("m1")
+	if f.awaitWhole(); f.open("m1").Settings != f.open("m2").Settings {
+		t.Errorf("m1 has %+v", f.open("m1").Settings)
+	}
+}
+
 // threeEarlierDisks gives a cluster that is off. Two disks have gone back to before old_disks was raised and k became "new",
 // and m5 was removed before that. Those three are a majority of the group as they know it.
 func threeEarlierDisks(t *testing.T) *fleet {

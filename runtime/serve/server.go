@@ -118,8 +118,9 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	messages := outlet.New(log)
 	log = messages.Logger().With("host", o.id)
 	if !m.Local() {
-		if err := m.RecallCredentials(); err != nil {
-			log.Warn("cannot keep a second copy of the credentials", "reason", err)
+		inForce := versions.Folder{Cluster: m.Cluster}.InForce(m.Wanted())
+		if err := errors.Join(m.RecallCredentials(), m.DropUndone(inForce)); err != nil {
+			log.Warn("cannot tell whether the cluster file is an earlier one", "reason", err)
 		}
 	}
 	comparison := newComparison(m, o.id, o.absent, log)

@@ -369,11 +369,11 @@ func TestAHostThatCrashesOnARivalFileStartsWithBothChanges(t *testing.T) {
 func TestRotationsThatNoHostHasBringNoPasswordBack(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3)
-	succeed(t, f.edit(func(c *deploy.Cluster) error { // as three tries leave it that only a lost machine took
-		c.Revision, c.Rotation = 4, 3
+	succeed(t, f.file(0).RotatePassword(t.Context(), "second"), f.file(0).FinishRotation(t.Context()))
+	succeed(t, f.edit(func(c *deploy.Cluster) error { // as an earlier release's tries can leave it, that only a lost machine took
+		c.Revision, c.Rotation = 4, f.file(0).Rotation+1
 		return nil
 	}))
-	succeed(t, f.file(0).RotatePassword(t.Context(), "second"), f.file(0).FinishRotation(t.Context()))
 	f.stop(2)
 	_, replacing := f.Replace(t.Context(), map[string]string{"m2": loopback()})
 	for _, err := range []error{replacing, f.FinishRotation(t.Context())} {

@@ -61,9 +61,35 @@ func (c *Cluster) NoteWanted(made Wanted) error {
 	if len(made.Since(c.Wanted())) == 0 {
 		return nil
 	}
+	return c.editWanted(func(all Wanted) { all.Merge(made) })
+}
+
+// sharedKeys are the settings in which no machine may differ from the others.
+var sharedKeys = []string{"old_disks", strictKey, "repair_after"}
+
+// undone is the Value of a change that a folder has noted, and no longer has. No setting takes it.
+const undone = "?"
+
+// DropUndone takes back the folder's note of each change of a shared key that is not among those in force, so that it is
+// found to have missed that. Its cluster file has then come from a folder that had.
+func (c *Cluster) DropUndone(inForce Wanted) error {
+	noted := c.Wanted()
+	dropped := Wanted{}
+	for _, key := range sharedKeys {
+		if change, isNoted := noted[key]; isNoted && change.Value != undone && inForce[key] != change {
+			dropped[key] = Change{change.Number - 1, undone}
+		}
+	}
+	if len(dropped) == 0 {
+		return nil
+	}
+	return c.editWanted(func(all Wanted) { maps.Copy(all, dropped) })
+}
+
+func (c *Cluster) editWanted(change func(Wanted)) error {
 	_, err := c.Edit(func(*Cluster) error { // for its lock
 		all := c.Wanted()
-		all.Merge(made)
+		change(all)
 		text, _ := json.Marshal(all) // its types cannot fail
 		return WriteFile(c.wantedFile(), text, 0o600)
 	})
