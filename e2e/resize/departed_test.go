@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/engine/process/machine"
 	"instep/internal/ops/cluster"
@@ -68,20 +69,16 @@ func TestARepairEndsTheSecretOnceASpareIsBack(t *testing.T) {
 	f := found(t, "kv", 3, guardedGroup)
 	f.join("m4")
 	f.join("m5")
+	f.instep("set", "repair_after=3s").ends(0)
 	f.cutPower("m5")
-	f.repairThird()
-	f.eventually("the repair has ended", func() bool {
+	f.cutPower("m3")
+	f.eventually("m3 is forgotten, and its repair has ended", func() bool {
+		isForgotten := f.open("m1").WasRemoved("m3")
 		_, isHeld := machine.Holder(f.dir("m1"), "tool")
-		return !isHeld
+		return isForgotten && !isHeld
 	})
-	if !f.open("m1").AcceptsDeparted() {
-		t.Fatal("the spare is locked out")
-	}
-	f.instep("set", "repair_after=0s").ends(3)
-	f.cutPower("m1")
+	time.Sleep(time.Second) // or the spare might be back for the first try
 	f.start("m5")
-	f.eventually("the spare is back", func() bool { return f.stateOf("m5") == cluster.MachineSpare })
-	f.start("m1")
 	f.awaitNewSecret()
 }
 

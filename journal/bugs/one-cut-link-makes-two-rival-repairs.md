@@ -19,3 +19,5 @@ A command that finds an accepted change which the roster lacks carries that thro
 **Test.** `TestAChangeOutlastsTheOneMachineThatWasGivenIt`, `TestRivalChangesAreEachMadeOnce`, `TestWhenASilentMachineIsRepaired`.
 
 **Cost.** Each change takes two more calls, and two flushed files, on each machine with nodes. That was not timed.
+
+**A lead that this rules out.** A reviewer (a model) suspected that a group could stop if the other machines divided between the two rosters. That needs two rosters with different hosts under one number, and a majority now accepts only one.

@@ -15,15 +15,18 @@ import (
 const machinesPerRepair = 10
 
 // Repair is the Resize that a machine, the actor, begins by itself when others have been silent for repair_after.
-// It removes one of them, if there are any, and then ends the secret. See journal/repair.md.
+// It removes one of them, and then ends the secret. With none, it clears up after one that was interrupted. See journal/repair.md.
 func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o ResizeOptions) (result *Resized, err error) {
 	result = &Resized{Result: "ok"}
 	if len(silent) > 0 {
-		if result, err = f.removeSilent(ctx, actor, silent, o); err != nil {
-			return nil, err
-		}
+		result, err = f.removeSilent(ctx, actor, silent, o)
+	} else if len(f.VotedOut()) > 0 {
+		return result, f.withdrawOwnVote(ctx)
 	}
-	if f.AcceptsDeparted() {
+	if err != nil {
+		return nil, err
+	}
+	if f.AcceptsDeparted() && (len(silent) > 0 || exists(f.RenewalNote())) {
 		if err := f.renewSecret(ctx, f.HostIDs(), nil); err != nil {
 			return nil, fmt.Errorf("the secret on the removed machine's disk still works: %w", err)
 		}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,20 +50,35 @@ type proposer struct {
 	highest int64           // of the ballots that it knows
 }
 
+// look asks all hosts, and makes the folder build on their rosters.
+func (p *proposer) look(ctx context.Context) (s survey, _ error) {
+	s.held, s.failed = p.survey(ctx, p.HostIDs())
+	s.hosts = slices.DeleteFunc(p.HostIDs(), func(h int) bool { return s.failed[h] != nil })
+	known := len(p.Hosts)
+	err := p.buildOn(s.held, nil)
+	s.isPartial = len(p.Hosts) > known
+	return s, err
+}
+
+func (p *proposer) voters(s survey) []int { return p.OnePerMachine(p.ofActiveMachines(s.hosts)) }
+
+// lacks reports whether a vote is for a change that the folder does not have.
+func (p *proposer) lacks(v deploy.Vote) bool {
+	return v.Proposal != nil && (v.Proposal.Revision > p.Revision || len(v.Proposal.Hosts) > len(p.Hosts))
+}
+
 func (p *proposer) try(ctx context.Context) error {
-	hosts := p.HostIDs()
-	held, failed := p.survey(ctx, hosts)
-	hosts = slices.DeleteFunc(hosts, func(h int) bool { return failed[h] != nil })
 	known := *p.Cluster
-	if err := p.buildOn(held, nil); err != nil || p.own != nil && p.HasPlacementOf(p.own) {
+	s, err := p.look(ctx)
+	if err != nil || p.own != nil && p.HasPlacementOf(p.own) {
 		return err
 	}
-	voters := p.OnePerMachine(p.ofActiveMachines(hosts))
+	voters := p.voters(s)
 	if isShort := !p.areMost(voters); isShort && !p.HasPlacementOf(&known) { // there may be others to ask
 		return deploy.ErrOvertaken
 	} else if isShort {
 		return fmt.Errorf("%w: only %d of the %d machines with nodes answer: %v",
-			ErrUnconfirmed, len(voters), len(p.machinesOf(p.ofActiveMachines(p.HostIDs()))), firstError(failed))
+			ErrUnconfirmed, len(voters), len(p.machinesOf(p.ofActiveMachines(p.HostIDs()))), firstError(s.failed))
 	}
 	next, err := p.change(p.Cluster)
 	if err != nil || !p.LacksMovesOf(next.Roster()) {
@@ -70,10 +86,10 @@ func (p *proposer) try(ctx context.Context) error {
 	} else if len(next.ShareRows) == 0 {
 		next.ShareRows = verdict.Rows(verdict.Shares(p.Cluster))
 	}
-	chosen, err := p.choose(ctx, voters, next)
+	chosen, err := p.choose(ctx, s, next)
 	if err != nil {
 		return err
-	} else if err := p.announce(ctx, hosts, held, chosen); err != nil || chosen == next {
+	} else if err := p.announce(ctx, s.hosts, s.held, chosen); err != nil || chosen == next {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnconfirmed, deploy.ErrOvertaken)
@@ -99,8 +115,8 @@ func (p *proposer) nextBallot() deploy.Ballot {
 }
 
 // choose gives the cluster that most machines have accepted. That is next, unless they may have accepted another change that the folder lacks.
-func (p *proposer) choose(ctx context.Context, voters []int, next *deploy.Cluster) (*deploy.Cluster, error) {
-	ballot := p.nextBallot()
+func (p *proposer) choose(ctx context.Context, s survey, next *deploy.Cluster) (*deploy.Cluster, error) {
+	voters, ballot := p.voters(s), p.nextBallot()
 	if next.Rotation > p.Rotation { // it has a new certificate
 		next.Rotation = int(ballot.Number)
 	}
@@ -109,8 +125,10 @@ func (p *proposer) choose(ctx context.Context, voters []int, next *deploy.Cluste
 		return nil, err
 	}
 	chosen := next
-	if r := last.Proposal; r != nil && (r.Revision > p.Revision || len(r.Hosts) > len(p.Hosts)) {
-		if chosen, err = p.Including(*r); err != nil {
+	if revived := s.revived(p.GivenUpBy(last)); len(revived) > 0 {
+		return nil, cmp.Or(p.withdraw(ctx, s, voters, ballot, revived), deploy.ErrOvertaken)
+	} else if p.lacks(last) {
+		if chosen, err = p.Including(*last.Proposal); err != nil {
 			return nil, err
 		}
 	} else {

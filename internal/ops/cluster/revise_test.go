@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/placement"
 )
 
 func joinOf(name string) func(*deploy.Cluster) (*deploy.Cluster, error) {
@@ -66,4 +68,46 @@ func TestAMachineWithAnotherSecretBarsNoMove(t *testing.T) {
 	succeed(t, f.file(2).edit(func(c *deploy.Cluster) error { c.Secret += "x"; return nil }))
 	f.start(2)
 	must(f.requireMobile(t.Context()))
+}
+
+// voteOut leaves what a repair of m2 does that dies before its announcement.
+func (f *fleet) voteOut() {
+	succeed(f.t, f.revise(f.t.Context(), joinOf("spare")))
+	f.spread(f.t.Context())
+	f.folders, f.ended = append(f.folders, folder(f.t, *f.Cluster)), append(f.ended, nil)
+	f.ended[3] = supervise(f.folders[3], "spare")
+	f.awaitRun(3)
+	f.stop(2)
+	p := &proposer{Folder: f.Folder}
+	next := must(must(f.Cluster.Resize([]string{"spare"}, []string{"m2"})).Fork([]int{2}, placement.Rebuilding))
+	ballot := p.nextBallot()
+	ballot.Number, ballot.Proposal = ballot.Number+ballotGap, new(next.Roster())
+	must(p.poll(f.t.Context(), []int{0, 1}, ballot))
+}
+
+func TestAnAbandonedRepairRemovesNoMachineThatIsBack(t *testing.T) {
+	t.Parallel()
+	for name, withdraw := range map[string]func(*fleet){
+		"by a later change": func(*fleet) {},
+		"by a voter": func(f *fleet) {
+			must(f.file(1).Repair(f.t.Context(), "m1", nil, ResizeOptions{}))
+			f.stop(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 3)
+			f.voteOut()
+			f.stop(0)
+			f.start(2)
+			if _, waits := errors.AsType[*Unfinished](f.revise(t.Context(), joinOf("early"))); !waits {
+				t.Error("the vote was settled without a machine that may have the change")
+			}
+			f.start(0)
+			withdraw(f)
+			if succeed(t, f.revise(t.Context(), joinOf("new"))); len(f.NodesOf("m2")) != 1 || len(f.Hosts) != 5 {
+				t.Error(f.Hosts)
+			}
+		})
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"instep/internal/engine/process/placement"
 )
 
 // Two joins or moves that know nothing of each other cannot be merged, and a host acts on a roster at once. So the machines
@@ -42,23 +44,50 @@ func (c *Cluster) Vote(b Ballot) (v Vote, err error) {
 		if saved.Revision != b.Basis.Revision {
 			return ErrOvertaken
 		}
-		name := filepath.Join(c.Dir, "vote.json")
-		text, err := os.ReadFile(name)
-		if err == nil {
-			err = json.Unmarshal(text, &v)
-		}
-		switch {
-		case err != nil && !errors.Is(err, fs.ErrNotExist):
-			return fmt.Errorf("%s: %w", name, err)
+		switch v, err = c.lastVote(); {
+		case err != nil:
+			return err
 		case b.Number < v.Promised || b.Number == v.Promised && b.Proposal == nil:
 			return nil
 		case b.Proposal != nil:
 			v.Accepted, v.Proposal = b.Number, b.Proposal
 		}
 		v.Promised = b.Number
-		text, _ = json.Marshal(v) // its types cannot fail
+		text, _ := json.Marshal(v) // its types cannot fail
 		v.IsGranted = true
-		return WriteFile(name, text, 0o600)
+		return WriteFile(c.voteFile(), text, 0o600)
 	})
 	return v, err
+}
+
+func (c *Cluster) voteFile() string { return filepath.Join(c.Dir, "vote.json") }
+
+func (c *Cluster) lastVote() (v Vote, _ error) {
+	text, err := os.ReadFile(c.voteFile())
+	if err == nil {
+		err = json.Unmarshal(text, &v)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return v, fmt.Errorf("%s: %w", c.voteFile(), err)
+	}
+	return v, nil
+}
+
+// GivenUpBy lists the hosts whose data a vote's proposal gives up, and the cluster has not.
+func (c *Cluster) GivenUpBy(v Vote) (hosts []int) {
+	if v.Proposal == nil {
+		return nil
+	}
+	for _, h := range v.Proposal.Hosts {
+		if h.ID >= len(c.Hosts) && h.Stage == placement.Rebuilding {
+			hosts = append(hosts, h.Parent)
+		}
+	}
+	return hosts
+}
+
+// VotedOut is GivenUpBy for the machine's last vote.
+func (c *Cluster) VotedOut() []int {
+	v, _ := c.lastVote() // the next ballot reports it
+	return c.GivenUpBy(v)
 }

@@ -61,7 +61,7 @@ func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog
 				args = append(args, "--silent="+name)
 			}
 		}
-		if len(args) > 1 || exists(m.RenewalNote()) {
+		if len(args) > 1 || exists(m.RenewalNote()) || len(m.Current().VotedOut()) > 0 {
 			m.runTool(ctx, log, machine, lastRetry, args...)
 		}
 	}
