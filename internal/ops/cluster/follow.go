@@ -37,7 +37,9 @@ func (f *Folder) TryFollowMoves(ctx context.Context) error {
 
 // requireNoNewHost comes before a command reports that it has covered the cluster, of which it knew some hosts.
 func (f *Folder) requireNoNewHost(ctx context.Context, known []int) error {
-	if err := outlastRestarts(ctx, func() error { return f.FollowMoves(ctx) }); err != nil {
+	if f.embeds() { // nothing joins or moves there, and most machines may be off
+		return nil
+	} else if err := outlastRestarts(ctx, func() error { return f.FollowMoves(ctx) }); err != nil {
 		return err
 	}
 	return f.refuseNewHost(known)
