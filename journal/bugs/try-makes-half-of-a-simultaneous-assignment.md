@@ -6,7 +6,9 @@
 
 **Cause.** Each part had its own test.
 
-**Fix.** The tests of all parts come before the first. One that goes into an element which an earlier part replaces is still tested in its place.
+**Fix.** The tests of all parts come before the first. One that may go into an element which an earlier part replaces is tested against that part's value, if the keys are equal.
+
+**What failed.** The first fix left such a part to be tested in its place, and took each longer path into the same variable for one. An independent tester (a model) lost money with `book.cash := @ - n || book.paid[k] := @ + n`.
 
 **Test.** `TestErrorsAreContained`.
 

@@ -68,6 +68,12 @@ func TestErrorsAreContained(t *testing.T) {
 		{`x := 1 || q := <<f[x]>>`, `x = 0 /\ q = <<1>> /\ failed`},
 		{`f[5] := @ - 1 || f[6] := @ + 9223372036854775807`, `f[5] = 1 /\ failed`},
 		{`f[5] := 0 || f[x] := 1`, `f[5] = 1 /\ failed`},
+		{`book.cash := @ - 1 || book.paid[x] := @ + 1`, `book.cash = 9 /\ failed`},
+		{`book.cash := @ - 1 || book.paid[5] := @ + 1`, `book = [cash |-> 8, paid |-> 5 :> 1] /\ ~failed`},
+		{`g[x + 1] := 7 :> 1 || g[2][7] := 0`, `g = <<f, f>> /\ failed`},
+		{`g[x + 2] := 7 :> 1 || g[2][5] := 0`, `g = <<f, f>> /\ failed`},
+		{`g[x + 2] := 7 :> 1 || g[2][7] := 0`, `g = <<f, 7 :> 0>> /\ ~failed`},
+		{`g[x + 1] := 7 :> 1 || g[2][5] := 2`, `g = <<7 :> 1, (5 :> 2) @@ f>> /\ ~failed`},
 		{`with (c \in (x + 1)..1000000000000) { x := c; }`, `x > 0 /\ ~failed`},
 		{`with (all = 1..1000000000, c \in all) { x := c; }`, `x > 0 /\ ~failed`},
 		{`with (c \in 1..f[x]) { x := c; }`, `x = 0 /\ failed`},
@@ -75,8 +81,8 @@ func TestErrorsAreContained(t *testing.T) {
 		{`with (c \in IF x = 0 THEN NULL ELSE {x}) { x := c; }`, `x = 0 /\ failed`},
 		{`with (c \in {f[x]}) { x := c; }`, `x = 0 /\ failed`},
 	} {
-		archetypes = append(archetypes, `() variables x = 0, failed = TRUE, q = Append(<<>>, 1), f = (5 :> 1) @@ (6 :> 2); `+
-			`{ l: if (x = 0) { Try(failed); `+c[0]+`; }; assert `+c[1]+`; }`)
+		archetypes = append(archetypes, `() variables x = 0, failed = TRUE, q = Append(<<>>, 1), f = (5 :> 1) @@ (6 :> 2), `+
+			`g = <<f, f>>, book = [cash |-> 9, paid |-> 5 :> 0]; { l: if (x = 0) { Try(failed); `+c[0]+`; }; assert `+c[1]+`; }`)
 	}
 	compileAndRun(t, module(edgeDefinitions, "", "", archetypes...), nullSettings).agree(t)
 }

@@ -45,20 +45,19 @@ func (b *stepBuilder) try(n *node, rest []*node, after string) {
 
 // tested puts a test before each statement of body that may fail. That of `a := x || b := y` comes before all of it.
 func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.Stmt) {
-	isTested := map[ir.Stmt]bool{}
 	for i, s := range body {
 		var tests []*ir.Expr
-		for _, part := range b.testedTogether(body[i:]) {
-			for _, e := range mayFail(part) {
-				if !isTested[part] && e != nil && e.Op != ir.OpBool && !b.readsGhost(e) {
+		parts := b.partsFrom(body[i:])
+		for j, part := range parts {
+			for _, e := range mayFail(part, parts[:j]) {
+				if e != nil && e.Op != ir.OpBool && !b.readsGhost(e) {
 					tests = append(tests, defined(e))
 				}
 			}
-			isTested[part] = true
 		}
 		if tests != nil {
 			test := b.exitUnless(exit, ir.At{Pos: n.Pos, Macro: s.Origin().Macro}, junction(ir.OpAnd, n.Pos, tests...))
-			test.Observes = !slices.ContainsFunc(b.testedTogether(body[i:]), func(s ir.Stmt) bool { return !ir.OnlyObserves(s) })
+			test.Observes = !slices.ContainsFunc(parts, func(s ir.Stmt) bool { return !ir.OnlyObserves(s) })
 			out = append(out, test)
 		}
 		for _, list := range ir.Blocks(s) {
@@ -69,25 +68,37 @@ func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.
 	return out
 }
 
-// testedTogether gives the first of some statements, and the later parts of its `||` whose tests do not depend on the earlier ones.
-func (b *stepBuilder) testedTogether(body []ir.Stmt) []ir.Stmt {
-	parts := body[:1:1]
-	for i := 1; i < len(body) && b.continues[body[i]]; i++ {
-		later, isAssignment := body[i].(*ir.Assign)
-		if _, binds := body[i-1].(*ir.Let); binds {
-			break
-		} else if !isAssignment || !slices.ContainsFunc(body[:i], func(s ir.Stmt) bool {
-			earlier, ok := s.(*ir.Assign)
-			return ok && earlier.Var == later.Var && len(earlier.Path) < len(later.Path)
-		}) {
-			parts = append(parts, body[i])
-		}
+// partsFrom gives the first of some statements with the rest of its `||`, or nothing if it is itself a later part of one.
+func (b *stepBuilder) partsFrom(body []ir.Stmt) []ir.Stmt {
+	if b.continues[body[0]] {
+		return nil
 	}
-	return parts
+	end := 1
+	for end < len(body) && b.continues[body[end]] {
+		end++
+	}
+	return body[:end]
 }
 
-// mayFail lists expressions that all have values only if a node can run s itself. Some may be nil.
-func mayFail(s ir.Stmt) []*ir.Expr {
+// targetAfter is what s assigns to, as it will be once the earlier parts of its `||` have replaced what it lies in.
+func targetAfter(s *ir.Assign, earlier []ir.Stmt) *ir.Expr {
+	target := &ir.Expr{Op: ir.OpVar, Pos: s.Pos, Var: s.Var}
+	if s.Own {
+		target.Op = ir.OpOwn
+	}
+	target = index(target, s.Path...)
+	for _, part := range earlier {
+		if outer, ok := part.(*ir.Assign); ok && outer.Var == s.Var && outer.Own == s.Own && len(outer.Path) < len(s.Path) && !apart(outer.Path, s.Path) {
+			// As parts of tuples, keys of different kinds are unequal, and no error.
+			meet := op(ir.OpEq, s.Pos, op(ir.OpTuple, s.Pos, outer.Path...), op(ir.OpTuple, s.Pos, s.Path[:len(outer.Path)]...))
+			target = op(ir.OpIf, s.Pos, meet, index(outer.Value, s.Path[len(outer.Path):]...), target)
+		}
+	}
+	return target
+}
+
+// mayFail lists expressions that all have values only if a node can run s itself, behind the earlier parts of its `||`. Some may be nil.
+func mayFail(s ir.Stmt, earlier []ir.Stmt) []*ir.Expr {
 	switch s := s.(type) {
 	case *ir.Let:
 		return nil // its value is computed where it is used
@@ -105,11 +116,7 @@ func mayFail(s ir.Stmt) []*ir.Expr {
 		if s.Var.Ghost {
 			return nil
 		}
-		target := &ir.Expr{Op: ir.OpVar, Pos: s.Pos, Var: s.Var}
-		if s.Own {
-			target.Op = ir.OpOwn
-		}
-		target = index(target, s.Path...)
+		target := targetAfter(s, earlier)
 		parts := editMayFail(s, target)
 		if len(s.Path) == 0 {
 			return parts
