@@ -82,13 +82,17 @@ JoinAll(kind, box, boxes, keys) ==
     ELSE LET key == CHOOSE k \in keys : TRUE IN JoinAll(kind, Join(kind, box, boxes[key]), boxes, keys \ {key})
 
 (* A client of the model keeps a note of its requests. `lost` has one that   *)
-(* has ended with no message for an answer, or <<>> after two such. `quiet`  *)
-(* says that nobody has sent the client anything since the present request   *)
-(* went out. A message that it takes then is `stale`, unless the request is  *)
-(* the lost one again.                                                       *)
-NoRequest(lost) == [request |-> <<>>, sent |-> FALSE, quiet |-> FALSE, stale |-> FALSE, lost |-> lost]
+(* may still get an answer, or <<>> after two such: it ended with none to    *)
+(* its last message, or it has sent `several`. `quiet` says that nobody has  *)
+(* sent the client anything since the present request went out. A message    *)
+(* that it takes then is `stale`, unless the request is the lost one again.  *)
+NoRequest(lost) == [request |-> <<>>, sent |-> FALSE, several |-> FALSE, waits |-> FALSE, quiet |-> FALSE, stale |-> FALSE, lost |-> lost]
 AfterRequest(note, request) ==
-    [NoRequest(IF ~note.sent THEN note.lost ELSE IF note.lost \subseteq {note.request} THEN {note.request} ELSE {<<>>}) EXCEPT !.request = request]
-AfterSending(note) == IF note.sent \/ note.request = <<>> THEN note ELSE [note EXCEPT !.sent = TRUE, !.quiet = note.lost \ {note.request, <<>>} # {}]
-AfterTaking(note) == IF note.quiet THEN [note EXCEPT !.stale = TRUE] ELSE IF note.sent THEN NoRequest(note.lost) ELSE note
+    LET lost == IF ~note.waits /\ ~note.several THEN note.lost ELSE IF note.lost \subseteq {note.request} THEN {note.request} ELSE {<<>>}
+    IN [NoRequest(lost) EXCEPT !.request = request]
+AfterSending(note, several) ==
+    IF note.request = <<>> THEN note
+    ELSE [note EXCEPT !.sent = TRUE, !.several = note.sent \/ several, !.waits = TRUE,
+                      !.quiet = IF note.sent THEN @ ELSE note.lost \ {note.request, <<>>} # {}]
+AfterTaking(note) == IF note.quiet THEN [note EXCEPT !.stale = TRUE] ELSE [note EXCEPT !.waits = FALSE, !.stale = FALSE]
 =============================================================================

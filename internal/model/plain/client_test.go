@@ -78,6 +78,11 @@ func TestACheckFindsAReplyFromALateMessage(t *testing.T) {
 		{"n", "wait: if (answers # <<>>) { " + receive + "} else { m := 0 } }", "wait", late},
 		{"id", "wait: either { await answers # <<>>; " + receive + "look: if (m # id) { goto wait } } or { m := 0 }; got: skip }", "got", "ok: "},
 		{"n", "wait: await answers # <<>>; " + receive + "}", "wait", "ok: "},
+		{"id", "again: either { asks := Append(asks, id) } or { skip }; wait: await answers # <<>>; " + receive + "}", "wait", late},
+		{"id", "again: asks := Append(asks, id); wait: await answers # <<>>; " + receive + "look: if (m # id) { goto wait }; got: skip }", "got", "ok: "},
+		{"id", "again: asks := Append(asks, id); first: await answers # <<>>; " + receive + "wait: await answers # <<>>; " + receive + "}", "wait", "ok: "},
+		{"id", "first: await answers # <<>>; " + receive + "asks := Append(asks, id); got: skip }", "got", late},
+		{"id) \\o SubSeq(<<id>>, 1, 1", "wait: await answers # <<>>; " + receive + "}", "wait", late},
 	} {
 		dir := algorithmIn(t, echoed("1", fmt.Sprintf(ask, c.sent)+c.wait), "")
 		must(t, os.WriteFile(filepath.Join(dir, "M.cfg"), []byte("CONSTANT N = 2\nCHECK_DEADLOCK FALSE"), 0o600))

@@ -15,6 +15,7 @@ import (
 type errand struct {
 	request      []*ir.Expr // its choices, and the places of its branches
 	takes, sends bool       // a message
+	sendsSeveral bool
 	chooses      bool
 	givesUp      bool // it is a branch that waits for no message
 }
@@ -50,10 +51,20 @@ func (a *audit) past(s ir.Stmt, e errand) errand {
 	e.takes = e.takes || a.needsMessage(s)
 	for _, b := range a.boxes {
 		adds := b.isAddedTo([]ir.Stmt{s})
+		e.sendsSeveral = e.sendsSeveral || adds && (e.sends || !b.addsOne(s))
 		e.sends = e.sends || adds
 		e.takes = e.takes || !adds && b.isAssignedBy(s)
 	}
 	return e
+}
+
+// addsOne reports whether a statement that adds to b plainly adds a single message.
+func (b *mailbox) addsOne(s ir.Stmt) bool {
+	send, ok := s.(*ir.Assign)
+	if !ok || len(send.Path) < b.depth {
+		return false
+	}
+	return send.Edit == ir.EditAppend || len(send.Args) == 1 && (send.Args[0].Op == ir.OpSet || send.Args[0].Op == ir.OpTuple) && len(send.Args[0].Args) == 1
 }
 
 // naming lets the message that s sends stand for a request that has no choices. It gives the statement that binds that.
@@ -91,7 +102,8 @@ func (a *audit) note(s *script, at path, asks bool) {
 		s.assign("notes[self].stale", "FALSE")
 	}
 	if at.errand.sends { // perhaps to another client
-		s.assign("notes", `[id \in DOMAIN notes |-> IF id = self THEN AfterSending(notes[id]) ELSE [notes[id] EXCEPT !.quiet = FALSE]]`)
+		s.with("several", literal(value.Bool(at.errand.sendsSeveral)))
+		s.assign("notes", `[id \in DOMAIN notes |-> IF id = self THEN AfterSending(notes[id], several) ELSE [notes[id] EXCEPT !.quiet = FALSE]]`)
 	}
 }
 
