@@ -261,6 +261,9 @@ func (r *Rewriter) expr(e *ir.Expr) *ir.Expr {
 	for _, d := range copied.Defs {
 		d.Body = r.expr(d.Body)
 	}
+	if isAssertedOf(e) {
+		copied.Defs = append(copied.Defs, e.Defs...)
+	}
 	copied.Def = r.def(e.Def)
 	copied.Binders = slices.Clone(e.Binders)
 	for i, b := range e.Binders {
@@ -278,6 +281,15 @@ func (r *Rewriter) expr(e *ir.Expr) *ir.Expr {
 	}
 	r.exprs[e] = copied
 	return copied
+}
+
+// isAssertedOf reports whether e is a LET with a definition that an assertion in it uses. That is not rewritten, so it needs the original.
+func isAssertedOf(e *ir.Expr) (found bool) {
+	ir.Walk(e, func(inner *ir.Expr) bool {
+		found = found || inner.Op == ir.OpAssert && ir.Reaches(inner, func(use *ir.Expr) bool { return slices.Contains(e.Defs, use.Def) })
+		return e.Defs != nil && !found
+	})
+	return found
 }
 
 // arms rewrites the operands of an IF or a CASE, which have the same order.
