@@ -12,4 +12,4 @@ Found by an independent tester (a model) of the fix that [breaks connections](a-
   The second fix was feared to add states. It took `tickets` back to 55,582, and left the counts of the store's five smaller exhaustive checks with faults as they were. Three of its 19 simulations with faults take other walks, and its coverage has no hole.
 - **Third fix.** The second made a false pass, which an independent tester (a model) found. A client that keeps one `conn` was never heard after a restart, and every branch had run before it. So `tickets` with such a client was built without its `@durable`.
   If a check with restarts has lost a send, it now runs again with the earlier rule, and a failure is the hole `reconnecting clients`. A hole for every lost send would have refused most clients that keep a connection.
-  The test is `TestAClientThatARestartSilencesHidesNoFault`. No check of the store needs the second search. `split`, `upgrade` and `mutate` have none.
+  The test is `TestAClientThatARestartSilencesHidesNoFault`. No check of the store needs the second search. [`split` and `upgrade`](upgrade-passes-a-wrong-migration-if-the-client-keeps-its-conn.md) need none.

@@ -10,4 +10,6 @@
 
 **Test.** `TestAClientThatKeepsItsConnectionIsHeardAfterAnUpgrade`.
 
-**Left.** `split` relies on its general client for this, and `mutate` has no such search.
+**`split`** had only its general client for this, which a waiver leaves out. Its models now let the design's own clients reconnect too. The test is `TestAClientThatKeepsItsConnectionIsHeardAfterARestart`.
+
+**`mutate`** needs no such search. A client that is not heard can only let a mutant survive, and that is reported.

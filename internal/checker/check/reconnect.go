@@ -16,7 +16,7 @@ func reconnect(ctx context.Context, p *project.Project, c project.Check, first p
 	if first.result.Verdict != explore.OK || c.Replay != "" || !slices.ContainsFunc(first.result.Hit, first.probes.IsSilenced) {
 		return "", nil
 	}
-	if slices.ContainsFunc(p.Waivers, func(w project.Waiver) bool { return w.Name == coverage.Reconnecting }) {
+	if !coverage.MayReconnect(p.Settings) {
 		return "nothing is known", nil
 	}
 	if opts.Progress != nil {

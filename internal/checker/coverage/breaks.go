@@ -8,6 +8,7 @@ import (
 	"instep/internal/front/ir"
 	"instep/internal/model/fault"
 	"instep/internal/model/layout"
+	"instep/internal/model/project"
 )
 
 // findBreaks notes each port on which the design can tell a broken connection, though no check broke one.
@@ -23,6 +24,11 @@ func (f *finder) findBreaks(placed *layout.Layout, checks []Evidence) {
 
 // Reconnecting is the name by which a waiver accepts a check that passes only since a restart silences its clients.
 const Reconnecting = "reconnecting clients"
+
+// MayReconnect reports whether a design lacks that waiver, so that a client which keeps its `conn` must be heard after a restart.
+func MayReconnect(settings project.Settings) bool {
+	return !slices.ContainsFunc(settings.Waivers, func(w project.Waiver) bool { return w.Name == Reconnecting })
+}
 
 // probeLostSends puts a probe in the arm of the standard PortSend that drops its request.
 func (p *Probes) probeLostSends(d *ir.Design) {

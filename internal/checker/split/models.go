@@ -99,7 +99,10 @@ func (m *models) model(mode fault.Mode) (*ir.Design, error) {
 	if mode == fault.Split {
 		design = m.probed
 	}
-	return fault.Apply(design, m.project.Settings, fault.Options{Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger, Breaks: m.needsBreaks()})
+	return fault.Apply(design, m.project.Settings, fault.Options{
+		Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger, Breaks: m.needsBreaks(),
+		Reconnects: m.stranger == nil && coverage.MayReconnect(m.project.Settings),
+	})
 }
 
 // graph explores one of the two models, with nothing to check on the way.

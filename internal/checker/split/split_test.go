@@ -111,6 +111,23 @@ func TestUnsafeSplitsAreRefused(t *testing.T) {
 	}
 }
 
+// A restart ends the client's connection, and only its next request can show what was lost.
+func TestAClientThatKeepsItsConnectionIsHeardAfterARestart(t *testing.T) {
+	t.Parallel()
+	const keeper = `    process (Keeper = 50) {
+    add:   clients[1] := PortSend(clients[1], 7, 0, "add");
+    added: with (r \in PortReplies(clients[1], 7)) { clients[1] := PortTake(clients[1], r); };
+    get:   clients[1] := PortSend(clients[1], 7, 1, "get");
+    got:   with (r \in PortReplies(clients[1], 7)) { clients[1] := PortTake(clients[1], r); };
+    }
+    process (Client `
+	p := variant(t, "testdata/counter", edit{"    process (Client ", keeper}, edit{`"add", "get", "audit", `, ""},
+		edit{`count = 0,    \* @durable`, `count = 0, \* @lazy`}, edit{`copy = 0,     \* @durable`, `copy = 0, \* @lazy`})
+	if r := judged(t, p, cramped); r.Verdict != Refuse {
+		t.Errorf("got\n%s", r)
+	}
+}
+
 func TestSafeSplitsPass(t *testing.T) {
 	for _, c := range []struct {
 		name, design string
