@@ -296,6 +296,7 @@ The report counts each command's requests, and lists the branches that never ran
 - in most seeds the design stopped answering: most requests got no answer and fewer than 100 got one, or under one in 20 of the later half did;
 - [some kind of request](#simulation-load-and-faults) was never answered;
 - after the faults, a request got no answer although its node answered a later one of that command. `chaos` waits 30 s for such a request. For `simulate` it is enough that no node answered that command;
+- `chaos` got under 10 answers after its last fault. It goes on for up to 15 s, until it has those of one second at its rate, or 300;
 - a declared command got nothing but errors. `judge` excuses one that was always refused, as a new one is during an upgrade;
 - some branch of the specification never ran, and no request changed its state, or a command that writes never did;
 - the specification's state changed, but less than once in two seeds;

@@ -90,3 +90,27 @@ func TestJudgeFindsLostWrites(t *testing.T) {
 		t.Error(j)
 	}
 }
+
+func TestTheCalmOutlastsAStall(t *testing.T) {
+	t.Parallel()
+	f := store(t, deploy.Plan{Layout: deploy.NodeLayout}, "", "")
+	o := observer{Options: options(t, f, time.Second), patience: time.Minute}
+	nodes := f.Status(t.Context()).Nodes
+	signal := func(s syscall.Signal) {
+		for _, n := range nodes {
+			if n.Pid == 0 || syscall.Kill(n.Pid, s) != nil {
+				t.Errorf("node %d did not get %v", n.ID, s)
+			}
+		}
+	}
+	signal(syscall.SIGSTOP)
+	resumed := make(chan struct{})
+	time.AfterFunc(2*settleTime, func() { signal(syscall.SIGCONT); close(resumed) })
+	ended, end := context.WithCancel(t.Context())
+	end()
+	seen := must(o.Target.Use(ended, o.clients()))
+	<-resumed
+	if seen.CalmAnswers < settleAnswers {
+		t.Errorf("the calm had %d answers", seen.CalmAnswers)
+	}
+}

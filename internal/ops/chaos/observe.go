@@ -28,6 +28,8 @@ const (
 	// settleTime is how long clients go on as they were after the last fault. One that then waits for an earlier
 	// reply still has a second in which to send.
 	settleTime = replyTimeout + time.Second
+	// They also need a second's answers in that time, up to settleAnswers, and a run with under fewestAnswers gets no pass.
+	settleAnswers, fewestAnswers = 300, 10
 	// bulk is the bytes that clients may at first spend on large values.
 	bulk = 16 << 20
 	// Without keys, the whole history of a group is one search. Each client of a node that fails leaves an
@@ -47,7 +49,7 @@ type observer struct {
 }
 
 // clients follows the options, as far as the history can then be judged whole.
-func (o *observer) clients() workload.Options {
+func (o *observer) clients() live.Options {
 	const fewestOfGroup, pipeline = 4, 4
 	t := o.Target
 	w := workload.Options{Count: o.Clients, Pipeline: 1, Timeout: replyTimeout, Bulk: bulk, TimeOfDay: time.Now}
@@ -67,7 +69,11 @@ func (o *observer) clients() workload.Options {
 		rate = min(rate, keylessRequests/(o.Duration+longestFault).Seconds())
 	}
 	w.Pause = time.Duration(float64(w.Count*len(t.Description.Ports)) / rate * float64(time.Second))
-	return w
+	use := live.Options{Options: w, Seed: o.Seed, Patience: o.patience}
+	if !o.outside {
+		use.Calm, use.CalmAnswers = settleTime, max(fewestAnswers, int(min(rate, settleAnswers)))
+	}
+	return use
 }
 
 // newLoad prepares a load to run beside the clients. It gives nil if the design cannot take one.
@@ -109,11 +115,12 @@ func (o *observer) observe(ctx context.Context, faults func(context.Context) err
 	r.Start = time.Now()
 	ending := context.WithoutCancel(ctx)
 	using, stop := context.WithCancel(ending)
+	striking, endFaults := context.WithCancel(ending)
 	var seen *live.Report
 	var clients sync.WaitGroup
 	var clientsErr, loadErr error
 	clients.Go(func() {
-		seen, clientsErr = o.Target.Use(using, live.Options{Options: o.clients(), Seed: o.Seed, Patience: o.patience})
+		seen, clientsErr = o.Target.Use(striking, o.clients())
 	})
 	if generator != nil {
 		shape := load.Shape{Rate: o.LoadRate, Writes: 0.21, Connections: max(2*o.Target.Groups, 8), Pipeline: 256,
@@ -126,6 +133,7 @@ func (o *observer) observe(ctx context.Context, faults func(context.Context) err
 		})
 	}
 	broken := faults(ctx)
+	endFaults()
 	if !o.outside {
 		time.Sleep(settleTime)
 	}
@@ -189,9 +197,11 @@ func (o *observer) judgeHistory(ctx context.Context, seen *live.Report) (err err
 	r.Surplus.Add(seen.Surplus)
 	var entered *coverage.Tally
 	if !o.outside && r.Result != fail {
-		r.calm = subject.Calm{From: seen.Ended - settleTime, Patience: replyTimeout, MayStall: true}
+		r.calm = subject.Calm{From: seen.CalmFrom, Patience: replyTimeout, MayStall: true}
 		if dropped := t.Dropped(attempts, verdict, r.calm); dropped != "" {
 			r.leaveOpen(dropped)
+		} else if seen.CalmAnswers < fewestAnswers {
+			r.leaveOpen(fmt.Sprintf("only %d requests were answered after the last fault, which cannot show whether the design drops some", seen.CalmAnswers))
 		}
 		entered, err = o.replay(ctx)
 		if err != nil {

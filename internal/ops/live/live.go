@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -102,6 +103,10 @@ type Options struct {
 	// Patience, if not 0, makes a run whose history is kept.
 	// It ends with workload's Finish, which may stall for so long.
 	Patience time.Duration
+	// Calm is how long the clients go on as they were once the context has ended. A machine may stall for all that time,
+	// so they also go on until CalmAnswers of the requests that they sent in it have been answered, but not beyond Patience.
+	Calm        time.Duration
+	CalmAnswers int
 }
 
 // Use runs clients until ctx ends, and waits for their last replies.
@@ -133,8 +138,16 @@ func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
 	o.Cluster = t.Cluster
 	o.Rand = rand.New(rand.NewPCG(o.Seed, 0))
 	o.Prefix = fmt.Sprintf("%x.", rand.Uint32())
-	o.Leader = t.watchLeaders(ctx)
-	o.Done = m.count
+	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWatching()
+	o.Leader = t.watchLeaders(watching)
+	calmFrom, calmAnswers := time.Duration(math.MaxInt64), 0
+	o.Done = func(a workload.Attempt) {
+		if a.Outcome == workload.Answered && a.Call >= calmFrom {
+			calmAnswers++
+		}
+		m.count(a)
+	}
 	clients, err := workload.NewClients(net, t.Description, o.Options)
 	if err != nil {
 		return nil, err
@@ -147,8 +160,11 @@ func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
 	for ctx.Err() == nil {
 		turn()
 	}
+	for calmFrom = net.Now(); net.Now() < calmFrom+o.Calm || calmAnswers < o.CalmAnswers && net.Now() < calmFrom+o.Patience; {
+		turn()
+	}
 	m.end = net.Now()
-	m.report.Ended = m.end
+	m.report.CalmFrom, m.report.CalmAnswers = calmFrom, calmAnswers
 	if o.Patience > 0 {
 		m.report.Unread = finish(clients, o.Patience, turn)
 	}
@@ -205,8 +221,9 @@ func (t *Target) watchLeaders(ctx context.Context) func(group int) int {
 type Report struct {
 	*load.Report
 	Attempts []workload.Attempt `json:"-"` // if they were kept
-	// Ended is when the run was told to end, on the clock of the attempts.
-	Ended time.Duration `json:"-"`
+	// CalmFrom is when the run was told to end, on the clock of the attempts. CalmAnswers counts the answers that the calm had.
+	CalmFrom    time.Duration `json:"-"`
+	CalmAnswers int           `json:"-"`
 	// Unread lists the groups whose keys could not be read back.
 	Unread []int `json:"-"`
 	// Surplus has the replies that are in no attempt.
