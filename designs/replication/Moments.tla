@@ -5,7 +5,7 @@
 (* ranges. No model uses this.                                               *)
 EXTENDS Service
 
-(* A machine that stores the time itself is `beyond` this, and any reply goes from then on. *)
+(* A machine that stores the time itself is `beyond` this, and is not judged from then on. *)
 FirstStore == [latest |-> <<>>, shelf |-> <<>>, beyond |-> FALSE] @@ EmptyStore
 
 Greater(a, b) == IF a > b THEN a ELSE b

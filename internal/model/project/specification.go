@@ -30,6 +30,8 @@ type Specification struct {
 	// Arrivals is an operator of a state and the times, for slots that send each other messages. It gives what may happen
 	// with no request: a sequence of [slot |-> ..., outcomes |-> ...], with outcomes as Apply's.
 	Arrivals string `toml:"arrivals,omitempty"`
+	// Unjudgeable is an operator of a state: the specification has lost track, and can say nothing of what follows.
+	Unjudgeable string `toml:"unjudgeable,omitempty"`
 	// Ordered says whether the answered requests of a connection take effect as they were sent.
 	// Nil means so for commands.
 	Ordered *bool `toml:"ordered,omitempty"`

@@ -13,8 +13,8 @@ import (
 	"instep/internal/ops/workload"
 )
 
-// openAdder gives a machine whose one write may overflow.
-func openAdder(t *testing.T) *subject.Subject {
+// openAdder gives a machine whose one write may overflow. Each of some texts in it is replaced by the next.
+func openAdder(t *testing.T, texts ...string) *subject.Subject {
 	dir := t.TempDir()
 	for name, text := range map[string]string{
 		"instep.toml": `extends = "replication"
@@ -33,7 +33,7 @@ Query(s, c) == Number(Held(s, c.key))
 Examples == {Cmd("add", <<"k", "1">>)}
 ====`,
 	} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(strings.NewReplacer(texts...).Replace(text)), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -76,6 +76,24 @@ func TestAnOverflowIsNamedBeforeTheReplyThatItUpsets(t *testing.T) {
 		v, err := adder.Specification.Judge(sequential.History{Attempts: attempts, Complete: true, Groups: 1}, 1)
 		if err != nil || !strings.HasPrefix(v.Reason, c.begins) || !strings.Contains(v.Reason, c.has) || v.CodeFails != (c.begins == codeFails) {
 			t.Errorf("%s: %v\n%s", name, err, v.Reason)
+		}
+	}
+}
+
+func TestRepliesOfWhichTheSpecificationHasLostTrackAreUnjudged(t *testing.T) {
+	const put = "Sums!Put(c.key, Held(s, c.key) + ToInt(c.args[1]))"
+	for name, machine := range map[string][]string{
+		"it stores the time": {put, "Sums!Put(c.key, s.now)", "IsRead(c)", `TimedOps == {"add"} IsRead(c)`},
+		"an alarm recurs":    {put, put + ", Alarm(s.now + 1, c)", "IsRead(c)", `TimedOps == {"add"} AlarmOps == {"add"} IsRead(c)`},
+	} {
+		var attempts []workload.Attempt
+		for i, reply := range []string{"+OK", ":77"} {
+			attempts = append(attempts, workload.Attempt{Conn: i, Request: []string{"ADD", "k", "1"}, Outcome: workload.Answered, Reply: reply,
+				Call: time.Duration(2 * i), Return: time.Duration(2*i + 1), Sent: 10_000})
+		}
+		v, err := openAdder(t, machine...).Specification.Judge(sequential.History{Attempts: attempts}, 1)
+		if err != nil || v.Free > 0 || v.Unjudged == 0 {
+			t.Errorf("%s: %+v, %v", name, v, err)
 		}
 	}
 }

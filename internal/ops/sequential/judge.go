@@ -223,12 +223,19 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int, isFor
 	wanted := map[*operation][]string{} // what the specification gave in place of a reply
 	var running *search
 	c := &comparer{translator: t, long: map[*operation]map[uint64][]comparison{}, spend: func(steps int) { running.steps -= steps }}
+	isPartial := false // an order may go through a state of which the specification can say nothing
+	isLost := func(state value.Value) bool {
+		lost := t.isUnjudgeable(state)
+		isPartial = isPartial || lost
+		return lost
+	}
 	follow := func(state value.Value, op *operation) ([]effect, bool) {
-		return c.effects(operator, state, op, func(reply string) {
+		effects, sole := c.effects(operator, state, op, func(reply string) {
 			if len(wanted[op]) < mostWanted && !slices.Contains(wanted[op], reply) {
 				wanted[op] = append(wanted[op], reply)
 			}
 		})
+		return slices.DeleteFunc(effects, func(e effect) bool { return isLost(e.state) }), sole
 	}
 	steps := spare + stepsEach*len(ops)
 	f := finding{reached: map[int]bool{}}
@@ -244,13 +251,13 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int, isFor
 			if err != nil || slices.ContainsFunc(found, func(a arrival) bool { return isForeign(a.slot) }) {
 				running.giveUp()
 			}
-			return found
+			return slices.DeleteFunc(found, func(a arrival) bool { return isLost(a.state) })
 		}
 	}
 	running = newSearch(ops, t.ordered, steps, follow)
 	running.arrive = arrive
 	last := running.run(t.init)
-	if last == nil {
+	if last == nil || isPartial {
 		if arrive != nil && operator == t.apply {
 			arrive(running.best.state, ops[len(ops)-1])
 			t.tryDoubts(ops, follow, arrive)
@@ -282,6 +289,15 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int, isFor
 	slices.SortStableFunc(f.bad, func(a, b workload.Attempt) int { return cmp.Compare(a.Call, b.Call) })
 	f.bad = append(f.bad, *last.Attempt)
 	return f
+}
+
+// isUnjudgeable reports whether the specification has lost track in a state. An order through one explains nothing.
+func (t *translator) isUnjudgeable(state value.Value) bool {
+	if t.unjudgeable == nil {
+		return false
+	}
+	is, err := t.call(t.unjudgeable, state)
+	return err != nil || is != value.False
 }
 
 // failedWithID shows a write that was sent by some time inside another command, and whose code failed on a node.

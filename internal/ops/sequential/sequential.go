@@ -40,7 +40,7 @@ type Specification struct {
 	// The operators are formulas over three variables, which stand for their arguments. Those after apply may be nil.
 	arguments                           []*ir.Var
 	apply, whole, key, refused, unknown *ir.Expr
-	arrivals                            *ir.Expr
+	arrivals, unjudgeable               *ir.Expr
 	bySlot, ordered                     bool
 	program                             *eval.Program
 	init                                value.Value
@@ -153,6 +153,7 @@ func (s *Specification) fromSettings(
 		{"apply", named.Apply, arity, &s.apply},
 		{"whole", named.Whole, arity, &s.whole},
 		{"arrivals", named.Arrivals, 2, &s.arrivals},
+		{"unjudgeable", named.Unjudgeable, 1, &s.unjudgeable},
 		{"key", named.Key, 1, &s.key},
 		{"refused", named.Refused, 1, &s.refused},
 		{"unknown", named.Unknown, 1, &s.unknown},

@@ -165,7 +165,8 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 			"most requests got no reply, a refusal or an unknown outcome", r.silent, r.runs))
 	case r.Unjudged > 0:
 		lacks = append(lacks, fmt.Sprintf("%d answers were not judged: the search for an order gave up before them. "+
-			"They may be wrong, or follow too many unknown outcomes. A `key` in the specification helps", r.Unjudged))
+			"They may be wrong, or follow too many unknown outcomes, for which a `key` in the specification helps. "+
+			"Or the specification has lost track, as of a machine that stores the time", r.Unjudged))
 	case r.Judged == 0 && s.Specification != nil:
 		lacks = append(lacks, "no answer was judged")
 	case served && s.Specification == nil && s.Project.Specification == nil:
