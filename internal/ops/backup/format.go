@@ -135,6 +135,11 @@ func (r record) isMessage() bool {
 	return !r.isRow() && len(words) >= 2 && bytes.Equal(words[1], r.key())
 }
 
+// holdsItsKey reports whether the record is a row or a message. Its key only picks its group, and may be as long as a machine has made it.
+func (r record) holdsItsKey() bool {
+	return r.isRow() && !r.isExpiry() && !r.isMalformed() || r.isMessage()
+}
+
 // unpack gives the words that data.Pack has joined, or nil for other bytes.
 func unpack(packed []byte) (words [][]byte) {
 	for len(packed) > 0 {
@@ -166,9 +171,9 @@ func eachRecord(payload []byte, visit func(record)) error {
 		size := recordHead + key + value
 		if size > len(payload) {
 			return errShortRecord
-		} else if key > redis.MaxKey || value > redis.MaxValue {
+		} else if r := record(payload[:size]); key > redis.MaxKey && !r.holdsItsKey() || value > redis.MaxValue {
 			return fmt.Errorf("it has the key %.100q, of %d bytes with a value of %d, and the limits are %d and %d",
-				record(payload).key(), key, value, redis.MaxKey, redis.MaxValue)
+				r.key(), key, value, redis.MaxKey, redis.MaxValue)
 		}
 		visit(payload[:size])
 		payload = payload[size:]
