@@ -28,13 +28,15 @@ UpToAlarm(agenda, time) == IF IsOverdue(agenda, time) THEN Soonest(agenda)[1] EL
 MostToRing(agenda, time, isAlone) ==
     IF isAlone \/ ~AreMoreOverdue(agenda, time, MostRung) THEN MostRung ELSE Cardinality({item \in agenda : item[1] < time})
 
-(* An alarm of an op that the design no longer has is dropped. Release 0.5.0 runs it as an op that it never had. *)
+(* An alarm of an op that the design no longer has fails. Release 0.5.0 runs it as an op that it never had. *)
 AlarmCommand(place) ==
     LET parts == Unpack(place)
     IN [op |-> IF parts[3] \in AlarmOps THEN CHOOSE op \in AlarmOps : op = parts[3] ELSE "_alarm",
         key |-> parts[2], args |-> SubSeq(parts, 4, Len(parts)), id |-> "", ticket |-> 0]
 
+(* An alarm may answer with an error of its own, if it finds nothing to do. *)
 Rung(s, place) ==
     LET c == AlarmCommand(place)
-    IN <<Dropping("rows", place)>> \o IF c.op = "_alarm" /\ Since(s, "_fixes") THEN <<>> ELSE Stepped(s, c).effects
+        did == IF c.op = "_alarm" /\ Since(s, "_fixes") THEN Does(Failed, <<>>) ELSE Stepped(s, c)
+    IN <<Dropping("rows", place)>> \o WithFailure(s, c.key, place, did, did.reply \in {Failed, CrossSlot, TooLarge, StringTooLong})
 =============================================================================

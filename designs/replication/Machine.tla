@@ -99,6 +99,13 @@ Permitted(did, home, boundsStrings) ==
 
 AtHome(s, slot) == [strings |-> s.strings, rows |-> s.rows, now |-> s.now, lacks |-> s.lacks, home |-> slot]
 
+(* The compiler adds two tests to a node's Step(s, c) and Query(s, c), and to all that they call. It gives each GuardedBy(s, c). *)
+(* MayBeAbsent must hold of a key that is not found in DOMAIN s.strings, and MayCut where Encode meets surplus parts.           *)
+GuardedBy(s, c) == [home |-> s.home, lacks |-> s.lacks]
+MayBeAbsent(guard, key) == guard.home = Anywhere \/ ~IsAway(key, guard.home) \/ ~Since(guard, "_fixes")
+MayCut(guard) == ~Since(guard, "_fixes")
+ForeignString(key) == "the command reads the string '" \o key \o "', of another slot than its first key's; pass that in an argument, and declare it as a key"
+
 (* These always read the state. So the compiler may compute it first, and call the design's operators, which it would else write out. *)
 StepOn(s, c) == CASE s.home >= Anywhere -> Step(s, c)
 QueryOn(s, c) == CASE s.home >= Anywhere -> Query(s, c)
@@ -106,6 +113,19 @@ QueryOn(s, c) == CASE s.home >= Anywhere -> Query(s, c)
 (* A command only gives a value, so one that fails has changed nothing. *)
 Stepped(s, c) == LET home == ClusterSlot(c.key) IN TryOr(Permitted(StepOn(AtHome(s, home), c), home, Since(s, "_fixes")), Does(Failed, <<>>))
 Requested(s, c) == IF c.op \in MessageOps THEN Fails("ERR the command was not run: only a message may have its op") ELSE Stepped(s, c)
+
+(* Nobody gets the reply of a message or an alarm. So one that fails is kept in a row of its slot, behind how often it has. *)
+FailureTable == "_f"
+FailuresAmong(places) == {p \in places : TableOf(p) = FailureTable}
+WithFailure(s, key, packed, did, hasFailed) ==
+    LET place == Pack(<<FailureTable, SlotKey(ClusterSlot(key)), PackInt(Fingerprint(packed))>>)
+        times == UnpackInt(Unpack(ValueOr(s.rows, place, Blanks))[1]) + 1
+    IN IF hasFailed /\ Since(s, "_fixes") THEN Append(did.effects, Putting("rows", place, Pack(<<PackInt(times), packed>>))) ELSE did.effects
+
+Arrived(s, message) ==
+    LET c == CommandIn(message, MessageOps)
+        did == Stepped(s, c)
+    IN WithFailure(s, c.key, message, did, did.reply.kind = "error")
 
 (* A read without a key is about the whole group. *)
 Queried(s, c) == TryOr(QueryOn(AtHome(s, IF c.key = "" THEN Anywhere ELSE ClusterSlot(c.key)), c), Failed)

@@ -163,7 +163,7 @@ LackingFor(c, level) == IF c.ticket = 1 /\ HasFixes(level) THEN Lacking(level) \
     macro RunMessage(message, missing) {
         with (command = CommandIn(message, MessageOps)) {
             SweepNamed(command);
-            with (effects = Stepped(StateLacking(table, rows, now, missing), command).effects) {
+            with (effects = Arrived(StateLacking(table, rows, now, missing), message)) {
                 for (nth \in 1..Len(effects)) { with (effect = effects[nth]) { Effect(effect); }; };
             };
         };

@@ -88,6 +88,7 @@ Stales == 0     \* and find its last poll too old
         mark := commit;
         older := Cost(log, NoRemains, LogBase(log) + 1, applied);
         locked := LocksAmong(DOMAIN rows);  \* release 0.5.0 stored it without the locks of a snapshot
+        failures := Cardinality(FailuresAmong(DOMAIN rows));
         with (state = boot[self]) {
             if (state # "founded") { nonce := fresh; };
             if (state = "founded" \/ state = "intact") { BecomeSure(); }

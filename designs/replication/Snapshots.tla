@@ -125,6 +125,7 @@ Earned(surcharge) == (1 - Min(surcharge, 1)) * WindowBytes - surcharge
         expiring := {};
         ringing := {};
         locked := {};
+        failures := 0;
         BreakPromises(DOMAIN promised);  \* it will miss their ends, and a token may be used again
         slim := TRUE;
         ids := NewLog(0);
@@ -162,6 +163,7 @@ Earned(surcharge) == (1 - Min(surcharge, 1)) * WindowBytes - surcharge
     macro TakeRows(put, dropped) {
         RescheduleAll(put, dropped);
         locked := (locked \cup LocksAmong(DOMAIN put)) \ LocksAmong(dropped);
+        CountFailures(DOMAIN put);
         rows := put @@ rows;
         rows := RemoveAll(rows, dropped);
     }

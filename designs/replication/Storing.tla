@@ -14,6 +14,8 @@ Absent(t, keys) == {k \in keys : k \notin DOMAIN t}
         rows = <<>>,        \* @lazy @type: Bytes -> Bytes;
         \* No value in the table is larger than BulkyBytes, so Take need not look up the size of a reply.
         slim = FALSE,       \* @lazy
+        \* How many different messages and alarms have failed: the rows of FailureTable, which nothing drops.
+        failures = 0,       \* @status
 
         \* A snapshot can go on for as long as the log has the entries behind its last piece. Meanwhile,
         \* `changes` has, for each entry, the keys that its effects were the last to change. `changedAt` is its inverse.
@@ -57,12 +59,17 @@ Absent(t, keys) == {k \in keys : k \notin DOMAIN t}
         if (lastPiece >= LogBase(log)) { with (target = [space |-> e.space, key |-> e.key]) { NoteChange(target); }; };
     }
 
+    \* Rows are about to be put at these places.
+    macro CountFailures(places) {
+        failures := failures + Cardinality(FailuresAmong(places) \ DOMAIN rows);
+    }
+
     macro RowEffect(e) {
         NoteEffect(e);
         if (backup.pages > 0) { Preserve(rows, savedRows, addedRows, {e.key}); };
         with (name = TableOf(e.key)) {
             if (name = ExpiryTable) { Reschedule(expiring, e); } else if (name = AlarmTable) { Reschedule(ringing, e); }
-            else if (name = LockTable) { NoteLock(e); };
+            else if (name = LockTable) { NoteLock(e); } else if (name = FailureTable) { CountFailures({e.key}); };
         };
         if (e.kind = "put") { rows := (e.key :> e.value) @@ rows; } else { rows := Remove(rows, e.key); };
     }

@@ -13,20 +13,9 @@ Forms == {}
 (* The requests' keys have hash tags. One that is put in braces stands for a key without a tag, which would keep its slot. *)
 IsForeign(k, key) == ClusterSlot(k) # ClusterSlot(key) /\ ClusterSlot(k) # ClusterSlot("{" \o key \o "}")
 
-(* s.strings is a plain function, which a command may hand to any operator. An entry with this key marks it, and holds the command's. *)
-Watched == "a key of another slot"
-
-(* `build` asks this at each `k \in DOMAIN f` where f has that entry, and fails there with any text. *)
-LookupFailure(f, k) ==
-    IF k \notin DOMAIN f /\ IsForeign(k, f[Watched])
-    THEN "the command reads the string '" \o k \o "', of another slot than its first key's; pass that in an argument, and declare it as a key"
-    ELSE ""
-
-(* A request without a key is about the whole group. *)
-Watching(s, c) == IF c.key = "" /\ c.op \notin MessageOps THEN s ELSE [s EXCEPT !.strings = (Watched :> c.key) @@ @]
-Unwatched(s) == [s EXCEPT !.strings = Remove(@, Watched)]
-
-Tried(s, c) == LET ran == Performed(Watching(s, c), c) IN [ran EXCEPT !.state = Unwatched(@)]
+(* These take the places of GuardedBy and MayBeAbsent in Machine.tla. *)
+WatchedFor(s, c) == [home |-> s.home, key |-> c.key]
+IsOwn(guard, k) == guard.home = Anywhere \/ ~IsForeign(k, guard.key)
 
 Succeeds(c, reply) == Assert(reply # CrossSlot, "the message or alarm '" \o c.op \o "' writes a key of another slot than its own, so a node would drop it")
 
@@ -36,10 +25,10 @@ Drains(s, most) ==
     LET alarms == AgendaOf(AlarmTable, s.rows, DOMAIN s.rows)
         place == Soonest(alarms)[2]
         due == [s EXCEPT !.now = IF Soonest(alarms)[1] > @ THEN Soonest(alarms)[1] ELSE @]
-        arrived == Tried(WithoutMessage(s, 1), UnderWay(s)[1])
+        arrived == Performed(WithoutMessage(s, 1), UnderWay(s)[1])
         alarm == AlarmCommand(place)
     IN CASE Transit(s) # <<>> /\ most > 0 -> Succeeds(UnderWay(s)[1], arrived.reply) /\ Drains(arrived.state, most - 1)
-         [] alarms # {} /\ most > 0       -> Succeeds(alarm, Performed(due, alarm).reply) /\ Drains(Unwatched(AfterAlarm(Watching(due, alarm), place)), most - 1)
+         [] alarms # {} /\ most > 0       -> Succeeds(alarm, Performed(due, alarm).reply) /\ Drains(AfterAlarm(due, place), most - 1)
          [] OTHER                         -> TRUE
 
 Empty == MachineState(<<>>, <<>>, 10000)
@@ -60,12 +49,12 @@ OpsAreFree ==
 
 (* With neither a key nor `groups`, a read goes to one group alone, whatever it asks about. *)
 Lonely == {form.request : form \in {f \in Forms : f.groups = "" /\ f.request.key = "" /\ IsRead(f.request)}}
-KeepsToOneGroup(c) == c \in Lonely => QueryOn(AtHome([state EXCEPT !.strings = (Watched :> "") @@ @], ClusterSlot("")), c).kind # ""
+KeepsToOneGroup(c) == c \in Lonely => QueryOn(AtHome(state, ClusterSlot("")), c).kind # ""
 
 MayRun(c) == ~IsReserved(c.op) /\ ~Waits(state, c)
 
 Init == state = Empty /\ OpsAreFree
 Next ==
     /\ Drains(state, 4)
-    /\ \E c \in Declared : MayRun(c) /\ KeepsToOneGroup(c) /\ state' = Tried(state, c).state /\ (state = Empty => IgnoresOtherSlots(c))
+    /\ \E c \in Declared : MayRun(c) /\ KeepsToOneGroup(c) /\ state' = Performed(state, c).state /\ (state = Empty => IgnoresOtherSlots(c))
 =============================================================================

@@ -8,7 +8,11 @@
 
 **Fix.** In every model, `Encode` fails for a record or a tuple with more parts than its shape. `build` demands an example for each arm, and tries each declared command, so it refuses such a machine.
 
-**Test.** `TestTheLawsRefuseWhatAGroupWouldDoOtherwise`.
+A node has the same test from level 56 on, in all that a machine's `Step` and `Query` call. The command then fails, and changes nothing.
+`Encode` cannot see the level, so the compiler [hands it down](a-string-of-another-slot-reads-as-absent.md) as one more parameter.
 
-**Left.** Nodes do not have the test, since a new one would then differ from an old replica. So a key whose length depends on the request is still cut if no example and no trial makes it too long. Rows that were overwritten stay lost.
-`TestANodeCutsNoKeyToItsShape` is expected to fail. A fix for nodes must wait for a level, which `Encode` cannot see.
+**Tests.** `TestTheLawsRefuseWhatAGroupWouldDoOtherwise`, `TestANodeCutsNoValueToItsShape`, and `TestNodesHideNoMistakeOfAMachine` on real nodes.
+
+**Not chosen.** To refuse each value whose type does not fix its length would refuse right machines, such as one that takes a key from `c.args`.
+
+**Left.** Rows that were overwritten stay lost. A design that does not use the library has no level, so its nodes still leave surplus parts out, as the manual says. Its models fail on them.

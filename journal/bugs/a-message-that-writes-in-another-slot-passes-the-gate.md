@@ -14,4 +14,10 @@
 
 **Cost.** Examples whose alarms use two keys need hash tags.
 
-**Open.** A message or an alarm that fails only on real values is still dropped uncounted. That needs a change of the library's steps, which was not tried. `TestAMessageThatFailsLeavesATrace` is expected to fail.
+**On a node.** A message or an alarm that failed only on real values, as by an overflow, was still dropped with no sign.
+From level 56 on its group keeps it, with the number of times, in a row of the table `_f`. So it survives restarts, snapshots and backups. The status variable `failures` counts those rows.
+A message fails by any error, and an alarm by one of the library's or by an op that the design no longer has.
+A counter alone would not say whose money is missing. To run the message again would hold up all behind it for good.
+
+Nothing removes such a row, and no command lists them: they are read from a backup. A node goes through its rows once more as it starts.
+The tests are `TestAMessageOrAnAlarmThatFailsIsKept` and `TestNodesHideNoMistakeOfAMachine`.

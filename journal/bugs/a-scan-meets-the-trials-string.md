@@ -5,8 +5,8 @@
 **How it shows.** A machine stores only integers, and counts `{k \in DOMAIN s.strings : ToInt(s.strings[k]) > 0 /\ ClusterSlot(k) = ClusterSlot(c.key)}`.
 `build` refuses it with `expected the text of an integer, but the value is "{k}"`. No command stores that value.
 
-**Cause.** `Trial.tla` marks `s.strings` with an entry that holds the command's key, and a scan sees that entry.
+**Cause.** `Trial.tla` marked `s.strings` with an entry that held the command's key, and a scan saw that entry.
 
-**Workaround.** Test the slot first. That is also needed in `HasString(s, other) /\ ClusterSlot(other) = ClusterSlot(c.key)`, whose refusal does name the read.
+**Fix.** The trial has no mark any more. The compiler follows the function instead, as it does for nodes.
 
 **Test.** `TestAScanMayUseAValueBeforeItTestsTheSlot`, in `internal/selftest/machines`.

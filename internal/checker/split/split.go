@@ -136,7 +136,7 @@ func unseenClients(l *layout.Layout) string {
 
 // load lowers the design with no configuration.
 func load(p *project.Project, opts Options) (*ir.Design, *layout.Layout, error) {
-	production := p.Sampled().Production(opts.Lib)
+	production := p.Sampled().Unguarded(opts.Lib)
 	if opts.Replicas != "" {
 		production.Constants[p.Replicas] = opts.Replicas
 	}

@@ -103,20 +103,25 @@ func (c coder) words(x, shape *ir.Expr) (words []*ir.Expr) {
 			words = append(words, c.words(index(x, c.number(i+1)), part)...)
 		}
 	}
+	if (x.Op == ir.OpTuple || x.Op == ir.OpRecord) && len(x.Args) == len(shape.Args) {
+		return words
+	}
+	// A node makes this test only where Guard adds it: below some level, it must compute what an earlier release's replica does.
+	fits := c.op(ir.OpLe, c.op(ir.OpLen, x), c.number(len(shape.Args)))
+	if shape.Op == ir.OpRecordSet {
+		fits.Args[0] = c.op(ir.OpCardinality, c.op(ir.OpDomain, x))
+	}
 	if c.l.opts.Config != "" && !c.l.opts.Contain {
-		words[0] = c.ifNoLonger(x, shape, words[0])
+		words[0] = unlessCut(fits, words[0])
+	} else {
+		c.l.surplus[words[0]] = append(c.l.surplus[words[0]], fits)
 	}
 	return words
 }
 
-// ifNoLonger is word, but it fails if the record or tuple x has a part that its shape lacks. Only models
-// have this test: with it, a node would compute something else than a replica that an earlier release has built.
-func (c coder) ifNoLonger(x, shape, word *ir.Expr) *ir.Expr {
-	if (x.Op == ir.OpTuple || x.Op == ir.OpRecord) && len(x.Args) == len(shape.Args) {
-		return word
-	}
-	fits := c.op(ir.OpLe, c.op(ir.OpCardinality, c.op(ir.OpDomain, x)), c.number(len(shape.Args)))
-	return c.op(ir.OpCase, c.op(ir.OpAssert, fits, str(c.pos, "a value has more parts than its shape, and the others would be lost")), word)
+// unlessCut is the first word of a record or a tuple, but it fails unless that fits its shape.
+func unlessCut(fits, word *ir.Expr) *ir.Expr {
+	return op(ir.OpCase, fits.Pos, op(ir.OpAssert, fits.Pos, fits, str(fits.Pos, "a value has more parts than its shape, and the others would be lost")), word)
 }
 
 func (c coder) word(x, shape *ir.Expr) *ir.Expr {

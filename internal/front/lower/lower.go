@@ -78,7 +78,7 @@ func Open(opts Options) (*Loaded, error) {
 	l := &lowerer{
 		opts: opts, design: &ir.Design{}, top: newWorld(),
 		files: map[string]*file{}, reads: map[*ir.Def]varSet{},
-		standIns: map[*ir.Def]bool{}, unsupported: map[*ir.Expr]*diag.Error{},
+		standIns: map[*ir.Def]bool{}, unsupported: map[*ir.Expr]*diag.Error{}, surplus: map[*ir.Expr][]*ir.Expr{},
 		overrides: map[nameID]*definition{}, redefined: map[nameID]meaning{}, topLevel: map[*ir.Def]bool{},
 	}
 	if err := l.run(l.lowerDesign); err != nil {
@@ -130,6 +130,7 @@ type lowerer struct {
 	topLevel     map[*ir.Def]bool         // the lowered definitions that are not in a LET
 	standIns     map[*ir.Def]bool         // what an instance substitutes for its variables
 	unsupported  map[*ir.Expr]*diag.Error // errors, if anything evaluates these
+	surplus      map[*ir.Expr][]*ir.Expr  // for a word of Encode, what says that the values which begin with it fit their shapes
 	overrides    map[nameID]*definition   // what the configuration puts in the place of names
 	redefined    map[nameID]meaning       // and in the place of definitions
 	ruledOut     []string                 // the names in Options.Never that disabled a branch

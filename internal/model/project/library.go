@@ -118,7 +118,7 @@ func (p *Project) Source(module, config string, lib []string) lower.Options {
 		o.Home = p.Dir
 	}
 	if p.Sample.Trial != "" && module == p.Path(p.Sample.Trial) {
-		o.Adapt = watchLookups
+		o.Adapt = guardTrial
 	} else if p.Sample.Scope != "" {
 		o.Adapt = narrowReads
 	}

@@ -36,6 +36,17 @@ type Project struct {
 
 // Production says how to lower the design as it is compiled and replayed.
 func (p *Project) Production(lib []string) lower.Options {
+	o := p.Unguarded(lib)
+	compile := o.Adapt
+	o.Adapt = func(d *lower.Loaded) error {
+		p.guardNodes(d)
+		return compile(d)
+	}
+	return o
+}
+
+// Unguarded is Production without the tests that a library has added to its machine. No model has those.
+func (p *Project) Unguarded(lib []string) lower.Options {
 	o := p.Source(p.Module, "", lib)
 	o.Constants, o.Bindings = map[string]string{}, map[string]lower.Binding{}
 	o.Contain = true

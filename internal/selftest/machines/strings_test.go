@@ -3,11 +3,9 @@ package machines
 import (
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 // opening is the bank, whose OPEN also refuses an account k if a condition holds.
@@ -40,7 +38,7 @@ func TestAStringOfAnotherSlotIsNotRead(t *testing.T) {
 		"all keys":         {opening(t, `DOMAIN s.strings # {}`), `depends on strings of other slots.*OPEN {k}`},
 		"an argument":      {peeking(t, "PEEK key:key other", "LookupString(s, c.args[1])"), `reads the string '1'.*PEEK {k} 1`},
 		"an anykey":        {peeking(t, "PEEK key:key other:anykey", "Lookup(s.strings, c.args[1])"), `reads the string '1'.*PEEK {k} 1`},
-		"an intersection":  {peeking(t, "PEEK key:key other", `Number(Cardinality(Keys(c) \cap DOMAIN s.strings))`), `depends on strings.*PEEK {k} 1`},
+		"an intersection":  {peeking(t, "PEEK key:key other", `Number(Cardinality(Keys(c) \cap DOMAIN s.strings))`), `reads the string '1'.*PEEK {k} 1`},
 		"a stored pointer": {peeking(t, "PEEK key:key other", "IF HasString(s, c.key) THEN LookupString(s, s.strings[c.key]) ELSE Null"), `reads the string.*a run of.*PEEK {k}`},
 		"in a message": {
 			edited(t, "bank", `IF Accounts!Has(s, to) /\`, `IF ~HasString(s, from) /\ Accounts!Has(s, to) /\`), `reads the string '{k}'.*a run of.*TRANSFER {k}`,
@@ -87,9 +85,7 @@ func TestAStringOfTheSameSlotMayBeRead(t *testing.T) {
 func TestAScanMayUseAValueBeforeItTestsTheSlot(t *testing.T) {
 	t.Parallel()
 	p := opening(t, `\E key \in DOMAIN s.strings : ToInt(s.strings[key]) > 0 /\ ClusterSlot(key) = ClusterSlot(k)`)
-	err := tryCommands(t, p)
-	if err != nil && !strings.Contains(err.Error(), `the value is "{k}"`) {
-		t.Fatal(err)
+	if err := tryCommands(t, p); err != nil {
+		t.Error(err)
 	}
-	known.Issue(t, "a-scan-meets-the-trials-string", err)
 }
