@@ -169,25 +169,20 @@ func (r *trial) outliveIDs(k *courier, group int) {
 	}
 }
 
-// orderedPipeline gives commands whose order is promised. They are all in one slot, or else have one key, which pays
-// other slots, and another command between each two transfers.
-func (b *bank) orderedPipeline() (commands [][]string) {
-	shared, inOneSlot := b.load.newTag("book", 0), oneIn(3)
+// pipeline gives commands for one group, whose transfers pay the same slot, another slot and another group.
+func (b *bank) pipeline() (commands [][]string) {
+	shared := b.load.newTag("book", 0)
 	in := &book{keys: [4]string{"{" + shared + "}a", "{" + shared + "}b", "{" + b.load.newTag("book", 1) + "}c", "{" + b.load.newTag("book", 0) + "}d"}}
-	commands = [][]string{{"SET", in.keys[1], "40"}, {"SET", in.keys[0], "40"}}
-	isTransfer := func(args []string) bool { return bare(args)[0] == "TRANSFER" }
-	for len(commands) < 16 {
-		args := b.command(in)
-		keys := deed{op: op{args: bare(args)}}.keys()
-		if inOneSlot && !slices.ContainsFunc(keys, func(key string) bool { return tagOf(key) != shared }) ||
-			!inOneSlot && keys[0] == in.keys[0] && (!isTransfer(args) || !isTransfer(commands[len(commands)-1])) {
+	commands = [][]string{{"SET", in.keys[0], "40"}, {"SET", in.keys[1], "40"}}
+	for len(commands) < 12 {
+		if args := b.command(in); b.groupOf(keyOf(args)) == 0 {
 			commands = append(commands, args)
 		}
 	}
 	return commands
 }
 
-// A pipeline's commands for a payer wait for the transfer before them, and transfers within a slot keep their order.
+// A pipeline's transfers and other commands for one group take effect in order.
 func TestPipelinedTransfers(t *testing.T) {
 	together(t)
 	r := newTrial(newCluster(t, "host", 2))
@@ -196,18 +191,20 @@ func TestPipelinedTransfers(t *testing.T) {
 	direct, proxied := r.newCourier(""), r.newCourier(r.startProxy().addr)
 	defer direct.close()
 	defer proxied.close()
-	for end := now() + 5*time.Minute; whole < pickByLength(40, 1000); {
-		commands := b.orderedPipeline()
+	for end := now() + 2*time.Minute; whole < pickByLength(100, 1000); {
+		commands := b.pipeline()
 		ops, s := pick(direct, proxied).send(0, time.Minute, commands...), blankSheet
 		if now() > end {
-			t.Fatalf("only %d pipelines were answered in five minutes", whole)
-		} else if ops == nil || slices.ContainsFunc(ops, func(o op) bool { return o.outcome() != answered }) {
+			t.Fatalf("only %d pipelines were answered in two minutes", whole)
+		} else if ops == nil || slices.ContainsFunc(ops, op.interrupted) {
 			continue
 		}
 		whole++
 		r.tally(ops...)
 		for i, o := range ops {
-			o.args = bare(o.args)
+			if o.args = bare(o.args); o.outcome() == refused {
+				continue
+			}
 			next := s.step(deed{op: o})
 			if next == nil {
 				t.Fatalf("broken: %s\nthe last of these should get %q:\n%s", inOrder, s.apply(deed{op: o}), lines(ops[:i+1]))
@@ -217,7 +214,7 @@ func TestPipelinedTransfers(t *testing.T) {
 	}
 }
 
-const inOrder = "a connection's commands for a payer take effect in order"
+const inOrder = "a connection's commands for one group take effect in order"
 
 func lines(ops []op) string {
 	var text strings.Builder

@@ -140,7 +140,7 @@ func TestResize(t *testing.T) {
 	r.mustVerify(findsNoFault)
 }
 
-// findsNoFault allows gaps, which faults in quick succession and full links may leave.
+// findsNoFault allows gaps, which faults in quick succession may leave.
 func findsNoFault(v verdict) bool {
 	return v.Events > 0 && (v.Result == "pass" && v.code == 0 || hasGaps(v))
 }

@@ -113,7 +113,10 @@ func TestReusedSegments(t *testing.T) {
 			r.conclude()
 			r.allBootsIntact()
 
-			mark := r.markSegment()
+			mark := r.mark()
+			if v.end == syscall.SIGKILL {
+				mark = r.markSegment()
+			}
 			r.pause(r.all()...)
 			r.end(v.end, r.all()...)
 			if v.end == syscall.SIGKILL { // It waits for killed hosts to come back.
@@ -208,7 +211,7 @@ func (r *trial) mark() []byte {
 	return nil
 }
 
-// markSegment writes marks until a segment holds the last. Every host may have put one in its shadow.
+// markSegment writes marks until a segment holds the last. A host that is killed may have one only in its shadow.
 func (r *trial) markSegment() []byte {
 	for range 20 {
 		mark := r.mark()

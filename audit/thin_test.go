@@ -108,7 +108,7 @@ func TestThinLinks(t *testing.T) {
 	b.settle()
 	r.excuseDelays()
 	r.conclude()
-	r.mustVerify(findsNoFault)
+	r.mustVerify(r.fitsItsLosses)
 }
 
 // Writers that keep in flight what the followers' links carry in five seconds cause no election.

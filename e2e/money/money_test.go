@@ -25,7 +25,6 @@ var (
 	payers   = flag.Int("payers", 8, "clients that make transfers")
 	think    = flag.Duration("think", 5*time.Millisecond, "each one's pause between two")
 	duration = flag.Duration("duration", 8*time.Second, "how long faults begin")
-	restores = flag.Int("restores", 1, "how many of the last backups are restored")
 	faults   = flag.String("faults", "kill,pause,isolate,wipe", "the faults of chaos")
 )
 
@@ -149,7 +148,7 @@ func TestMoneyIsConservedThroughFaultsAndBackups(t *testing.T) {
 	}
 	t.Logf("the verdict is %+v", verdict)
 
-	for i, file := range backups[max(0, len(backups)-*restores):] {
+	for i, file := range backups {
 		t.Run(fmt.Sprint("backup ", i), func(t *testing.T) {
 			t.Parallel()
 			copied := up(t, "--groups", "2")

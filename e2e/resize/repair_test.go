@@ -73,6 +73,11 @@ func TestRivalRepairsMakeOneBlankNodeWhichOpensNoGroup(t *testing.T) {
 		f.eventually(folder+" has stood back, or has the change", func() bool { return rival.hasEnded() || f.open(folder).IsResizing() })
 	}
 	f.eventually("the spare has the change", func() bool { return len(f.open("m4").NodesOf("m4")) == 1 })
+	for folder, rival := range rivals {
+		if rival.hasEnded() && strings.Contains(rival.ends(2), "in use") {
+			t.Errorf("the repair of %s stood back only for a folder's lock", folder)
+		}
+	}
 
 	// The group loses power, and the old machine returns with all that it had.
 	for _, name := range []string{"m2", "m3"} {

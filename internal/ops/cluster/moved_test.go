@@ -114,6 +114,23 @@ func TestACopyOfAFolderThatWasNotRetiredCannotTakeItsPlace(t *testing.T) {
 	}
 }
 
+func TestALinkThatIsPointedAtACopyDoesNotHideTheOriginal(t *testing.T) {
+	p := stoppedPurse(t)
+	linked, link := p, filepath.Join(t.TempDir(), "data")
+	noError(t, os.Symlink(p.Dir, link))
+	linked.Folder = must(Open(link))
+	linked.payOnce("<<2, {0, 1}, FALSE, 2>>")
+	point := func(at purse) {
+		succeed(t, os.Remove(link), os.Symlink(at.Dir, link))
+		linked.Folder = must(Open(link))
+	}
+	point(p.copyTo(t.TempDir()))
+	linked.requireRefusal("is a copy")
+	point(p.moveTo(t.TempDir()))
+	linked.payOnce("<<3, {0, 1}, FALSE, 3>>")
+	p.requireRefusal("is retired")
+}
+
 func TestARetiredFolderIsTakenBackOnlyOnPurpose(t *testing.T) {
 	p := newPurse(t)
 	if p.Retire() == nil {
