@@ -13,7 +13,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The verdict falls behind where hosts fill a machine](the-verdict-falls-behind-on-pinned-hosts.md)
 - [A resize at the peak stalls groups, and every verdict](a-resize-at-the-peak-stalls-groups.md)
 - [A replacement's letter is called unsent while the old machine runs on](a-replacements-letter-is-unsent-for-a-while.md)
-- [`status` passed a forged letter between two checkers, and the metrics still do](status-passes-a-letter-between-two-checkers.md)
 - [The audit of `resize` can take a group's majority](the-audit-of-resize-can-take-a-majority.md)
 - [A wiped follower did not catch up over a thin link](a-wiped-follower-is-slow-on-a-thin-link.md)
 - [Copies beyond their budget can leave a gap](copies-beyond-their-budget-leave-a-gap.md)
@@ -70,6 +69,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [`status` passed a forged letter between two checkers](status-passes-a-letter-between-two-checkers.md)
 - [A node that died before an upgrade excused invariants for good](a-dead-node-excuses-invariants-for-good.md)
 - [A test gave 30 seconds to a checker that gives way to all else](a-test-timed-a-checker-that-gives-way.md)
 - [After damage to a log, `verify` can fail a right run](a-simulated-run-fails-at-a-start.md)

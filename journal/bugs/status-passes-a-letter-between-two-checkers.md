@@ -1,6 +1,6 @@
-# `status` passed a forged letter between two checkers, and the metrics still do
+# `status` passed a forged letter between two checkers
 
-**Open in part.** It was found on four loopback machines, by changing one bit of the tags in a reader's marks.
+It was found on four loopback machines, by changing one bit of the tags in a reader's marks.
 
 **How it showed.** `verify` failed, but `status` said `pass`, and `acknowledge` said "Acknowledged 0 failures". `status` also lacked the gap of a letter from a lost tail.
 
@@ -17,10 +17,12 @@ It does not wait, so it calls a letter unsent only once the sender's checker has
 | Ten machines, 6,623 transfers, 32 faults, and a wait for the checkers after each | No gap or failure, and 242 passes. `verify` passed. |
 | Ten machines, 30,288 transfers, 18 faults, and no such wait | No gap or failure, and 154 passes. `verify` then had three gaps, none of a letter: two damaged copies, and one that was not live. The checkers' lag was not noted, and the cause was not looked for. |
 
+**The metrics.** A host has only its own shares' reports, so no alert fired. The checker of the first share now joins all reports every 30 s. Once it has found a bad letter for two minutes, it [makes that the verdict](status-passes-after-verify-failed.md) on the reader's share.
+That is as long as a checker with both groups waits for a replacement. Letting each checker look would cost the square of their number.
+
 **What is left.**
 
-- A host's metrics have only its own shares' reports, so `instep_verdict_failed` stays 0, and no alert fires. `verify --replay` [tells the checkers](status-passes-after-verify-failed.md).
 - `status` now fetches each report's detail, which grows with the senders that a share has heard. That was not measured beyond ten machines.
 - `Merge` gives one failure, so bad letters in two shares take an `acknowledge` each.
 
-**Tests.** `TestStatusJudgesALetterBetweenTwoCheckers` and `TestAForgeryIsLaidOnItsReaderThoughAnotherCheckHasTheKey`. The metrics have none.
+**Tests.** `TestStatusJudgesALetterBetweenTwoCheckers` and `TestAForgeryIsLaidOnItsReaderThoughAnotherCheckHasTheKey`. `TestABadLetterBetweenTwoCheckersBecomesTheVerdictThatTheMetricsShow` gives the looks their times, and no test waits for a real checker's.

@@ -42,6 +42,23 @@ func withReports(t *testing.T, results ...verify.Result) *Folder {
 	return &Folder{Machine: machine.Machine{Cluster: c}, admin: must(admin.NewClient(c))}
 }
 
+func TestABadLetterBetweenTwoCheckersBecomesTheVerdictThatTheMetricsShow(t *testing.T) {
+	const key, sum, readAt = record.PostKey(5), 11, 100
+	sent := verify.Sender{Nonce: 7, Sent: 8, Key: key}
+	read := verify.Sender{Nonce: 7, Sums: sum, Tags: key.Tag(sum), Latest: &verify.LetterRead{Sent: 9, Node: 1, Group: 1, Host: 1, Event: 20, Clock: readAt}}
+	f := withReports(t,
+		verify.Result{Clock: readAt, Letters: &verify.Letters{Senders: []verify.Sender{sent}, Replayed: map[int]uint64{0: readAt}}},
+		verify.Result{Clock: readAt, Letters: &verify.Letters{Senders: []verify.Sender{read}}})
+	var joiner watch.Joiner
+	began := time.Now()
+	for minutes, want := range []string{verdict.Pass, verdict.Pass, verdict.Fail} {
+		noError(t, joiner.Look(t.Context(), f.admin, f.Cluster, began.Add(time.Duration(minutes)*time.Minute)))
+		if stored, _ := verdict.Load(f.Cluster, 1); stored.Result != want {
+			t.Errorf("after %d minutes, the reader's machine has the verdict %s", minutes, stored.Result)
+		}
+	}
+}
+
 // Node 1 has read a letter from event 9 of node 0, and each checker has passed its own group.
 func TestStatusJudgesALetterBetweenTwoCheckers(t *testing.T) {
 	const key, sum, readAt = record.PostKey(5), 11, 100

@@ -23,6 +23,7 @@ import (
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/verdict"
 )
 
 const (
@@ -107,6 +108,9 @@ func (c *checker) run(ctx context.Context, own *cores) *deploy.Cluster {
 	}
 	if !c.NoCheck {
 		duties.Go(func() { c.digestCheckpoints(ctx, hosts) })
+	}
+	if !c.NoCheck && len(verdict.Shares(c.Cluster)) > 1 {
+		duties.Go(func() { c.joinReports(ctx) })
 	}
 	revision := c.Revision
 	for seen := time.Now(); time.Since(seen) < orphanedAfter && !c.removed(); {
