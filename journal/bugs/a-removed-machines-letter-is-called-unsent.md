@@ -25,6 +25,9 @@ The same cause gave a needless gap if the sender had an earlier lost tail. It al
 New marks therefore say `recalls_senders`. In those without it, each node gets `forgotten`, the marks' highest clock. A letter that was read by then, and has no sending, is a gap. It still fails if its tag is known to be wrong, or if the sender's whole log is replayed.
 Both fields are optional, and the version stays 3, since the release before would ignore a higher one. The failing cluster gave two gaps after `upgrade`. Killed checkers, a takeover with a wiped machine, a `trust` and a `resize` added none.
 
+**A failure that 0.5.0 has stored** is judged again. A report now says `recalls_letters` with its failure. A checker that takes over such a failure without that drops the marks, and begins at the oldest log that it has.
+Going on from the marks would be wrong: a replay may have found a really unsent letter before them. So log that is gone becomes a gap. With 0.5.0's false `fail` after a deleted log, the verdict was `gaps` 8 s after the upgrade, and `verify` agreed. `TestOnlyAnEarlierReleasesUnsentLetterIsJudgedAgain` has the rule.
+
 **What is left.**
 
 - A forgotten letter that is first read after that clock still fails. [`acknowledge`](status-passes-a-letter-between-two-checkers.md) is the way past a failed letter.

@@ -10,6 +10,9 @@ import (
 	"instep/runtime/wire"
 )
 
+// UnsentLetter begins the reason of a failure at a letter whose sending the check has not seen.
+const UnsentLetter = "no group sent this letter: event"
+
 // This file replays the sending and the reading of letters between groups. A letter's postmark ties its body and
 // its address to one step of its sender. The sender's replay checks each postmark that was made,
 // and the reader's each that was read. postbook.go holds the two against each other.

@@ -288,7 +288,7 @@ func (r *Result) judgeLetters() {
 			Reason: fmt.Sprintf("it read a letter from event %d of node %d, which is not recorded", read.Sent, s.Node)}
 		mayBeForgotten := read.Clock <= r.Letters.Forgotten[s.Node] && !s.isForged()
 		if !mayBeForgotten && !r.lacksEvents(s.Node, read.Clock) {
-			r.FirstBad = earlier(r.FirstBad, read.failure("no group sent this letter: event %d of node %d did not", read.Sent, s.Node))
+			r.FirstBad = earlier(r.FirstBad, read.failure(UnsentLetter+" %d of node %d did not", read.Sent, s.Node))
 		} else if !slices.Contains(r.Gaps, gap) {
 			r.Gaps = append(r.Gaps, gap)
 		}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
+	"instep/internal/trace/verify"
 )
 
 // Acknowledge has the checkers go on past the failures that their reports show, and gives the number of those.
@@ -40,6 +42,11 @@ func Acknowledge(ctx context.Context, c *deploy.Cluster) (failures int, err erro
 		failures++
 	}
 	return failures, nil
+}
+
+// mayBlameARightRun reports whether a report has the failure that a check gave after forgetting which letters were sent.
+func mayBlameARightRun(r *verdict.Report) bool {
+	return r.Result == verdict.Fail && !r.RecallsLetters && strings.Contains(r.FirstBad, verify.UnsentLetter)
 }
 
 // repeatsAcknowledged reports whether a worker has failed where an operator has had the check go on. Only the machine

@@ -180,6 +180,14 @@ func (d *duty) takeOver(ctx context.Context) error {
 	if best == nil {
 		best = &verdict.Report{Share: d.share.ID, Findings: verdict.Findings{Result: verdict.None}}
 	}
+	if mayBlameARightRun(best) {
+		d.log.Warn("checking again what an earlier release failed", "share", d.share.ID, "first_bad", best.FirstBad)
+		// A replay may have found it before the marks, so they vouch for nothing. Log that is gone becomes a gap.
+		if err := os.Remove(marksFile(d.Cluster, d.name, d.share.ID)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		best = &verdict.Report{Share: d.share.ID, Acknowledged: best.Acknowledged + 1, AcknowledgedAt: best.AcknowledgedAt, Findings: verdict.Findings{Result: verdict.None}}
+	}
 	if best.Rank > d.rank && time.Since(best.Sent) < verdict.Stale {
 		if err := verdict.Store(d.Cluster, best); err != nil {
 			return err

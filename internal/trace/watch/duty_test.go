@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -95,5 +96,31 @@ func TestAWorkerEndsOnceItsProgramIsReplaced(t *testing.T) {
 	}
 	if d.collect(t.Context()); d.worker.Load() != nil || d.report.Problem != "" {
 		t.Errorf("the worker was not stopped quietly: %q", d.report.Problem)
+	}
+}
+
+func TestOnlyAnEarlierReleasesUnsentLetterIsJudgedAgain(t *testing.T) {
+	const unsent = "node 4, event 9: no group sent this letter: event 7 of node 1 did not"
+	for name, c := range map[string]struct {
+		found verdict.Findings
+		want  string
+	}{
+		"of 0.5.0":        {verdict.Findings{FirstBad: unsent}, verdict.None},
+		"of this release": {verdict.Findings{FirstBad: unsent, RecallsLetters: true}, verdict.Fail},
+		"another failure": {verdict.Findings{FirstBad: "node 4, event 9: the assertion is false"}, verdict.Fail},
+	} {
+		d := dutyOf(t, 0)
+		d.log = slog.New(slog.DiscardHandler)
+		c.found.Result = verdict.Fail
+		failed := verdict.Report{Share: d.share.ID, Findings: c.found, Marks: []byte("{}")}
+		d.rival = new(failed)
+		if err := d.takeOver(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		_, err := os.Stat(marksFile(d.Cluster, d.name, d.share.ID))
+		isAgain := c.want == verdict.None
+		if d.report.Result != c.want || d.report.Skips || isAgain && (err == nil || !d.report.Supersedes(&failed)) {
+			t.Errorf("%s: the check goes on from %+v, and its marks give %v", name, d.report, err)
+		}
 	}
 }

@@ -41,7 +41,7 @@ func shareOfGroup(shares []verdict.Share, group int) verdict.Share {
 func setFailure(r *verdict.Report, bad *verify.Failure) {
 	detail := detailOf(r)
 	detail.Result, detail.FirstBad = verify.Fail, bad
-	r.Result, r.FirstBad = verdict.Fail, firstLine(bad)
+	r.Result, r.FirstBad, r.RecallsLetters = verdict.Fail, firstLine(bad), true
 	r.Detail, _ = json.Marshal(detail) // its types cannot fail
 }
 

@@ -141,7 +141,7 @@ func (w *worker) describe(result *verify.Result) update {
 	u.Ahead = aheadOf(result)
 	if result.FirstBad != nil {
 		u.Evidence = w.evidenceDir(result.FirstBad)
-		u.FirstBad = firstLine(result.FirstBad)
+		u.FirstBad, u.RecallsLetters = firstLine(result.FirstBad), true
 	} else if u.Events == 0 {
 		u.Result = verdict.None
 		u.Gaps = 0

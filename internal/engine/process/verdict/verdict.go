@@ -70,6 +70,8 @@ type Findings struct {
 	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
 	FirstBad string `json:"first_bad,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
+	// RecallsLetters is set with a failure by every check that reads back which letters were sent. That of 0.5.0 did not.
+	RecallsLetters bool `json:"recalls_letters,omitempty"`
 	// Held has an earlier place than its pin for some hosts, to which the check would go back for a silent host's steps.
 	Held map[int]Pin `json:"held,omitempty"`
 	// UnreadAfter has the hosts without which the check went on to Until, and the clock up to which it has read each.
