@@ -191,7 +191,7 @@ Marked(m) == IF m.type \in PieceTypes /\ ~InMixedModel THEN {[m EXCEPT !.once[1]
         with (op \in Orders,
               nodes \in {{n} : n \in IF op \in Advice THEN Leaders ELSE Node}
                         \cup IF op = "trust" THEN {some \in SUBSET Node : Cardinality(some) = Majority} ELSE {},
-              to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN 0..Level ELSE {0},
+              to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN LevelLimits ELSE {0},
               past \in IF op = "trust" THEN KnownLineages(Len(ordered), nodes) ELSE {<<>>},
               body = IF op = "trust" THEN TrustOrder(Append(past, FromInt(Len(ordered) + 1))) ELSE [op |-> op, n |-> to, lineage |-> <<>>]) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";

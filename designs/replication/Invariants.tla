@@ -25,8 +25,10 @@ NoSureMajority(Has(_)) == 2 * Cardinality({n \in Node : sure[n] /\ Has(n)}) <= C
 
 HistoryIsLinearizable == LinHolds(monitor)
 
-(* With no request under way, the replies so far explain the committed log. *)
-RepliesExplainTheLog == monitor.pending = <<>> => \E w \in monitor.worlds : w.state = StoreAt(chosen, Len(chosen))
+(* With no request under way, the replies so far explain the committed log. They need not show its level. *)
+RepliesExplainTheLog ==
+    LET store == StoreAt(chosen, Len(chosen))
+    IN monitor.pending = <<>> => \E w \in monitor.worlds : [w.state EXCEPT !.lacks = store.lacks] = store
 
 (* The same for clients that hide their sessions from the monitor. *)
 ResendsExplainTheLog == monitor.pending = <<>> => \E w \in monitor.worlds : w.state.data = StoreAt(chosen, Len(chosen)).data
@@ -123,7 +125,7 @@ TablesFollowTheLog ==
             due == IF CutAt(chosen, applied[n]) - store.epoch > Forgotten(store) THEN CutAt(chosen, applied[n]) - store.epoch ELSE Forgotten(store)
             remembered == {store.used[i] : i \in forgotten + 1..Len(store.used)}
         IN /\ applied[n] <= Len(chosen)
-           /\ Swept(AsOneServer(MachineState(table[n], rows[n], now[n]))) = Swept(StateOf(store))
+           /\ Swept(AsOneServer(StateLacking(table[n], rows[n], now[n], store.lacks))) = Swept(StateOf(store))
            /\ restore[n] = [run |-> store.run, loading |-> store.loading, loaded |-> store.loaded]
            /\ LogLast(ids[n]) = Ticket(store)
            /\ DOMAIN asked[n] = DOMAIN replies[n]

@@ -125,10 +125,13 @@ RenewedVariables == {"applied", "level", "restore", "ids", "replies", "asked", "
 (* which it first was, and what the specification makes of the log up to it.    *)
 StoreAt(chosen, i) == IF i = 0 THEN EmptyStore ELSE chosen[i].store
 
-(* Judges with the committed times as operations of nobody's, which may take effect whenever that explains a reply. *)
+(* Judges with the committed times and levels as operations of nobody's, which may take effect whenever that explains a reply. *)
 AsTimePasses(monitor, chosen, Judged(_)) ==
-    LET ids == {<<1, i>> : i \in {j \in DOMAIN chosen : chosen[j].entry.cmd.op = "_time" /\ \E w \in monitor.worlds : w.state.now <= chosen[j].store.now}}
-        after == Judged([pending |-> [id \in ids |-> [op |-> chosen[id[2]].entry.cmd, awaited |-> FALSE]] @@ monitor.pending,
+    LET IsTime(i) == chosen[i].entry.cmd.op = "_time" /\ \E w \in monitor.worlds : w.state.now <= chosen[i].store.now
+        IsLevel(i) == InMixedModel /\ chosen[i].store.lacks # StoreAt(chosen, i - 1).lacks
+        Operation(i) == IF IsLevel(i) THEN [lacks |-> chosen[i].store.lacks] @@ Request("_level", <<"">>) ELSE chosen[i].entry.cmd
+        ids == {<<1, i>> : i \in {j \in DOMAIN chosen : IsTime(j) \/ IsLevel(j)}}
+        after == Judged([pending |-> [id \in ids |-> [op |-> Operation(id[2]), awaited |-> FALSE]] @@ monitor.pending,
                          worlds |-> {[w EXCEPT !.open = @ \cup ids] : w \in monitor.worlds}])
     IN IF ids = {} THEN Judged(monitor)
        ELSE [pending |-> RemoveAll(after.pending, ids), worlds |-> {[w EXCEPT !.open = @ \ ids] : w \in after.worlds}]
@@ -173,6 +176,9 @@ ServeAll(store, commands, cut) ==
              WithDate(c) == IF first.op = "_time" /\ c.op = "restore" THEN [c EXCEPT !.ticket = first.ticket] ELSE c
          IN ServeAll(IF IsBefore(first, cut) THEN store ELSE ServeLogged(store, first), [i \in 1..Len(commands) - 1 |-> WithDate(commands[i + 1])], cut)
 
+(* A join entry that asks for at least some level lowers none. *)
+LackedAfter(lacks, change) == LET own == LackedAt(LevelAfter(0, change)) IN IF change < 0 THEN own ELSE lacks \cap own
+
 Chosen(chosen, log, commit, term) ==
     IF Len(chosen) >= commit THEN chosen
     ELSE LET entry == LogAt(log, Len(chosen) + 1)
@@ -180,6 +186,6 @@ Chosen(chosen, log, commit, term) ==
              endsSessions == \/ entry.cmd.ticket \in -SessionLevel..-1
                              \/ chosen # <<>> /\ entry.term \div EraTerms # chosen[Len(chosen)].entry.term \div EraTerms
              after == IF entry.cmd.op # "join" THEN ServeAll(before, CommandsOf(entry), CutAt(chosen, Len(chosen)))
-                      ELSE IF endsSessions THEN [before EXCEPT !.sessions = <<>>] ELSE before
+                      ELSE [before EXCEPT !.sessions = IF endsSessions THEN <<>> ELSE @, !.lacks = LackedAfter(@, entry.cmd.ticket)]
          IN Chosen(Append(chosen, [entry |-> entry, term |-> term, store |-> after]), log, commit, term)
 =============================================================================

@@ -5,12 +5,16 @@ EXTENDS Specification, Sequential, Upgrade
 
 ChangesNothing(request) == OnlyReads(request) \/ request.op \in {"ticket", "scan", "state", "backup"}
 
-StateOf(store) == MachineState(store.data, store.rows, store.now)
+(* Only in the model of an upgrade does the server lack anything. There it follows the group's level. *)
+LackedAt(level) == IF InMixedModel THEN Lacking(level) ELSE {}
+IsFixed(store) == "_fixes" \notin store.lacks
+
+StateOf(store) == StateLacking(store.data, store.rows, store.now, store.lacks)
 WithState(store, s) == [store EXCEPT !.data = s.strings, !.rows = s.rows, !.now = s.now]
 
 (* A command of the design's. *)
 Ran(store, request) ==
-    LET lacks == IF "lacks" \in DOMAIN request THEN request.lacks ELSE Lacking(Level)  \* see Histories.tla
+    LET lacks == IF "lacks" \in DOMAIN request THEN request.lacks ELSE store.lacks  \* see Histories.tla
         ran == Specified(Swept([StateOf(store) EXCEPT !.lacks = lacks]), request)
     IN [state |-> WithState(store, ran.state), reply |-> IF IsPending(ran.reply) THEN Unknown ELSE ran.reply]
 
@@ -61,7 +65,8 @@ ServeSession(store, request) ==
 (* `used` has every request id that ever ran, in order, with its command and   *)
 (* reply. Unlike a node, this server forgets none, so it cannot run one twice. *)
 (* Tickets count them from `epoch`. The last three fields are a restore's.     *)
-EmptyStore == [data |-> <<>>, rows |-> <<>>, now |-> 0, sessions |-> <<>>, used |-> <<>>, epoch |-> 0, run |-> "", loading |-> FALSE, loaded |-> 0]
+EmptyStore == [data |-> <<>>, rows |-> <<>>, now |-> 0, lacks |-> LackedAt(0), sessions |-> <<>>, used |-> <<>>,
+               epoch |-> 0, run |-> "", loading |-> FALSE, loaded |-> 0]
 Ticket(store) == store.epoch + Len(store.used)
 Forgotten(store) == IF Len(store.used) > IdsKept THEN Len(store.used) - IdsKept ELSE 0
 
@@ -115,7 +120,7 @@ RESTORE(store, step, words, date) ==
        THEN IF step # "claim" THEN Fails("ERR the group is not being loaded by this restore")
             ELSE IF Records(store) > 0 THEN Fails("ERR the group has other data")
             ELSE Becomes([store EXCEPT !.run = words[1], !.loading = TRUE, !.loaded = 0, !.sessions = <<>>,
-                                       !.now = IF HasFixes(Level) THEN Given(2) ELSE @])
+                                       !.now = IF IsFixed(store) THEN Given(2) ELSE @])
        ELSE CASE store.loading /\ step = "load" /\ words[2] = ToString(store.loaded) ->
                     Becomes([store EXCEPT !.data = WithPairs(@, pairs), !.loaded = @ + Len(pairs) \div 2])
               [] store.loading /\ step = "rows" /\ words[2] = ToString(store.loaded) ->
@@ -125,15 +130,15 @@ RESTORE(store, step, words, date) ==
                     Becomes([WithMessages([store EXCEPT !.now = Towards(date)], pairs) EXCEPT !.loaded = @ + Len(pairs) \div 2])
               [] store.loading /\ step = "finish" ->
                     Becomes([store EXCEPT !.loading = FALSE, !.used = <<>>,
-                                          !.now = IF HasFixes(Level) THEN Towards(Given(3)) ELSE IF Given(3) > @ THEN Given(3) ELSE @,
+                                          !.now = IF IsFixed(store) THEN Towards(Given(3)) ELSE IF Given(3) > @ THEN Given(3) ELSE @,
                                           !.epoch = IF ToInt(words[2]) > Ticket(store) THEN ToInt(words[2]) ELSE Ticket(store) + 1])
               [] store.loading /\ step = "cancel" /\ store.loaded = 0 -> Becomes([store EXCEPT !.run = "", !.loading = FALSE])
               [] OTHER -> Becomes(store)
 
 Later(store, time, isAlone) ==
     LET most == MostToRing(AgendaOf(AlarmTable, store.rows, DOMAIN store.rows), time, isAlone)
-    IN CASE ~store.loading  -> WithState(store, Swept(Elapsed(StateOf(store), time, IF isAlone \/ ~HasFixes(Level) THEN most ELSE 500 * most)))
-         [] HasFixes(Level) -> store
+    IN CASE ~store.loading  -> WithState(store, Swept(Elapsed(StateOf(store), time, IF isAlone \/ ~IsFixed(store) THEN most ELSE 500 * most)))
+         [] IsFixed(store) -> store
          [] OTHER           -> WithState(store, Elapsed(StateOf(store), time, 0))
 
 (* Here a backup is one request, and its reply is all the data. *)
@@ -142,6 +147,7 @@ Serve(store, request) ==
     IN IF request.op = "restore" THEN RESTORE(store, request.key, request.args, request.ticket)
        ELSE IF request.op = "_time"
        THEN [state |-> Later(store, request.ticket, request.key = "alone"), reply |-> SaysOk]
+       ELSE IF request.op = "_level" THEN [state |-> [store EXCEPT !.lacks = request.lacks], reply |-> SaysOk]
        ELSE IF request.op = "state"
        THEN Only(SaysWords(<<ToString(Records(store)), ToString(Ticket(store)), store.run,
                              IF store.loading THEN "loading" ELSE "serving">> \o SelectSeq(<<ToString(store.now)>>, LAMBDA t : t # "0")))

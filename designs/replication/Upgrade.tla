@@ -26,11 +26,11 @@ InMixedModel == FALSE
 SessionEdition == IF InMixedModel THEN 32 ELSE 0
 SessionLevel == Edition + SessionEdition
 
-(* What replicas compute otherwise than release 0.5.0 did counts for this many more. instep.toml sets it. In the model of *)
-(* an upgrade the specification knows nothing of levels, so there all compute as that release did.                       *)
-FixEdition == 0
+(* What replicas compute otherwise than release 0.5.0 did counts for this many more. instep.toml sets it. *)
+(* It must be more than the NewCommands of that release's design, whose levels would else reach FixLevel. *)
+FixEdition == IF InMixedModel THEN 16 ELSE 0
 FixLevel == SessionLevel + FixEdition
-HasFixes(level) == ~InMixedModel /\ level >= FixLevel
+HasFixes(level) == level >= FixLevel
 
 (* A node that was put back would install a snapshot without its sessions. It cannot read the second type, and stays behind. *)
 PieceTypes == {"piece", "sessionPiece"}
@@ -40,6 +40,10 @@ CommandsAt(level) ==
     ELSE IF level >= SessionLevel THEN level - SessionLevel ELSE IF level >= Edition THEN level - Edition ELSE level
 
 Level == FixLevel + Len(Gated)
+
+(* Only for the model: the limits that an operator gives. None of them lies between the last edition's level and this one's. *)
+LevelLimits == (0..SessionLevel + Len(Gated)) \cup {Level}
+
 KnownTo(node) == IF node \in PutBack THEN 0 ELSE Level
 IsDisabled(c, level) ==
     level < Level /\ \/ \E i \in CommandsAt(level) + 1..Len(Gated) : Gated[i] = c.op
