@@ -132,7 +132,7 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	o.DiskSharers = diskSharers(m.Cluster, o.id)
 	s := &server{
 		messages: messages,
-		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log, Options: o.Options},
+		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log, Options: o.Options, TimeOfDay: newTimeOfDay(log)},
 		machine:  m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
 		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){messages.Flush, lock.Release},
 		recalls: make(chan struct{}), errands: make(chan func()), tookOver: make(chan struct{}),
