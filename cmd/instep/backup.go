@@ -21,6 +21,7 @@ type transferFlags struct {
 type backupCmd struct {
 	transferFlags
 	Output string `path:"" short:"o" required:"" placeholder:"FILE" help:"The file to write. One that exists is replaced once the backup is complete."`
+	Audit  bool   `help:"Also list the store's half-made transfers, its payers that are locked for good, and its negative counters."`
 }
 
 func (*backupCmd) Help() string {
@@ -34,6 +35,7 @@ func (c *backupCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return out.transferError(err, "No file was written.")
 	}
+	options.Audits = c.Audit
 	result, err := deploy.AsOperator(c.Output, func() (backup.Result, error) { return backup.Save(ctx, c.Output, options) })
 	if errors.Is(err, backup.ErrUnflushed) {
 		return out.transferError(err, "It may not outlast a failure of this machine.")
@@ -50,12 +52,19 @@ func (c *backupCmd) Run(ctx context.Context, out *Output) error {
 		moment = "The design declares no hold, so each group's are of one moment, and groups differ in that moment."
 	}
 	text := fmt.Sprintf("Backed up %s to %s. %s", diag.Count(int(result.Keys), "key"), c.Output, moment)
-	if result.Strays == 0 || !restores {
+	if c.Audit {
+		text += fmt.Sprintf("\nThe audit found %s.", diag.Count(len(result.Flaws), "flaw"))
+	}
+	for _, flaw := range result.Flaws {
+		text += "\n    " + flaw.String()
+	}
+	if result.Strays > 0 && restores {
+		text += fmt.Sprintf("\nBut groups hold %s whose slot they do not own, such as %.100q. "+
+			"A restore moves such a key to its owner.",
+			diag.Count(int(result.Strays), "key"), result.Stray)
+	} else if len(result.Flaws) == 0 {
 		return out.Result(backedUp{transferred{notice{"ok", text}, result}, options.Holds})
 	}
-	text += fmt.Sprintf("\nBut groups hold %s whose slot they do not own, such as %.100q. "+
-		"A restore moves such a key to its owner.",
-		diag.Count(int(result.Strays), "key"), result.Stray)
 	return errors.Join(out.Result(backedUp{transferred{notice{"fail", text}, result}, options.Holds}), Violation)
 }
 

@@ -109,6 +109,7 @@ func (c *trustCmd) reportTrust(doubts []backup.Doubt, caution string, out *Outpu
 	for _, d := range doubts {
 		text += "\n    " + d.String()
 	}
+	text += "\nIn the store, open transfers end by themselves. Once all groups serve, \"instep backup --audit\" lists those that are half made."
 	return errors.Join(out.Result(inDoubt{notice{"incomplete", text + caution}, doubts}), Incomplete)
 }
 

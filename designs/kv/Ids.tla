@@ -52,6 +52,7 @@ FirstReply(s, c) ==
         memo == Decode(row, Memo)
     IN CASE Len(Unpack(row)) = 2 -> Ok
          [] Len(Unpack(row)) = 3 -> Number(UnpackInt(Unpack(row)[3]))
+         [] memo[3] = 1 /\ Since(s, "_fixes") -> Ok  \* Receipts.tla puts more in it
          [] OTHER                -> Reply(Kinds[memo[3]], memo[4], memo[5], memo[6])
 
 (* In the year 5138. A Unix time in milliseconds, given by mistake, is beyond it. *)
@@ -89,6 +90,7 @@ LOCAL AlarmBytes == 2560
 LOCAL SweptBytes == 8 * AlarmBytes
 (* Many ids may end at once, and requests wait for alarms. So those are spread, to stand for about this many bytes a millisecond. *)
 LOCAL SweepPace == 256
+LOCAL Paced(s) == Size(s.rows) \div (2 * SweepPace) + 1
 
 (* The effects that keep a first attempt's reply until the time `end`. Its alarm comes within two more lifetimes. *)
 (* A row that is larger than AlarmBytes has only one alarm, so that is told to look through more.                *)
@@ -97,7 +99,7 @@ Remember(s, c, end, reply) ==
         place == put.key
         bytes == Size(place) + Size(put.value)
         lot == Fingerprint(place)
-        paced == Size(s.rows) \div (2 * SweepPace) + 1
+        paced == Paced(s)
         lifetime == IF end > s.now + 1000 THEN end - s.now ELSE 1000
         spread == IF Since(s, "_fixes") /\ lifetime < paced THEN lifetime ELSE paced
         delay == spread + ((lot \div AlarmBytes) % spread)
@@ -106,11 +108,17 @@ Remember(s, c, end, reply) ==
          [] lot % AlarmBytes >= bytes -> <<put>>
          [] OTHER -> <<put, Alarm(end + delay, Cmd("forget", <<Unpack(place)[2], place>> \o shares))>>
 
-Forget(s, c) ==
+LOCAL Sweep(s, c) ==
     LET shares == IF Since(s, "_fixes") /\ Len(c.args) > 1 THEN UnpackInt(c.args[2]) ELSE 1
         pieces == Size(s.rows) \div (shares * SweptBytes) + 1
         piece == Bucket(s.rows, Fingerprint(<<c.args[1], s.now>>) % pieces, pieces)
         lapsed == InOrder({p \in {c.args[1]} : p \in DOMAIN s.rows /\ EndAt(s.rows, p) < s.now})
                   \o InOrder({p \in DOMAIN piece : TableOf(p) = IdTable /\ EndAt(piece, p) < s.now})
     IN Does(Ok, [i \in 1..Len(lapsed) |-> Dropping("rows", lapsed[i])])
+
+(* After an outage all the alarms may be due at once. One that is late only sets itself anew, so that they are spread again. *)
+Forget(s, c) ==
+    IF Since(s, "_fixes") /\ c.ticket > 1000
+    THEN Does(Ok, <<Alarm(s.now + c.ticket + 1000 + (Fingerprint(c.args[1]) % Paced(s)), c)>>)
+    ELSE Sweep(s, c)
 =============================================================================

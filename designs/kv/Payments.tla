@@ -43,6 +43,9 @@ Aged(server, s) == WithoutLapsed(server, {k \in DOMAIN server.strings : ~IsLocke
 Happens(c, isPutOff) == IF isPutOff THEN [state |-> truth, reply |-> StillLocked] ELSE TRANSFER(truth, c.key, c.args[3], c.args[4])
 Noted(c, reply) == IF c.args[1] = "" \/ reply = StillLocked THEN firsts ELSE firsts @@ c :> reply
 
+(* Release 0.5.0 repeats an "ok" with what Receipts.tla has put in it, which no client sees. *)
+Heard(reply) == IF reply.kind = "ok" THEN Ok ELSE reply
+
 Request(c) ==
     LET ran == Performed(state, c)
         twins == {t \in DOMAIN owed : owed[t].request = c /\ c.args[1] # ""}
@@ -50,7 +53,7 @@ Request(c) ==
     IN /\ asks < MostRequests /\ asks' = asks + 1 /\ (c.op \in LockingOps \/ ~IsLocked(state, c.key)) /\ state' = ran.state
        /\ UNCHANGED missed
        /\ CASE twins # {}           -> wrong' = (ran.reply \notin {Pending(t) : t \in twins}) /\ UNCHANGED <<truth, owed, firsts>>
-            [] c \in DOMAIN firsts  -> wrong' = (ran.reply # firsts[c]) /\ UNCHANGED <<truth, owed, firsts>>
+            [] c \in DOMAIN firsts  -> wrong' = (Heard(ran.reply) # firsts[c]) /\ UNCHANGED <<truth, owed, firsts>>
             [] IsPending(ran.reply) -> /\ owed' = owed @@ ran.reply.items[1][1] :> [request |-> c, reply |-> Null, begun |-> state.now]
                                        /\ wrong' = (owed' = owed) /\ UNCHANGED <<truth, firsts>>
             [] OTHER                -> /\ truth' = true.state /\ wrong' = (ran.reply # true.reply) /\ UNCHANGED owed

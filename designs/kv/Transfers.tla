@@ -22,6 +22,8 @@ LOCAL Amount(slip) == ToInt(slip[4])
 LOCAL Begun(slip) == UnpackInt(slip[5])
 LOCAL Token(slip) == slip[6]
 LOCAL SlipOf(c) == SubSeq(c.args, 1, 6)
+LOCAL Order(from, slip) == Cmd("transfer", <<from>> \o SubSeq(slip, 1, 4))
+LOCAL EndOfId(from, slip) == IdEnd([now |-> Begun(slip)], Order(from, slip))
 
 Debits == INSTANCE Table WITH Name <- "q", Key <- STRING \X Int, Row <- Seq(STRING)
 
@@ -31,41 +33,89 @@ Debits == INSTANCE Table WITH Name <- "q", Key <- STRING \X Int, Row <- Seq(STRI
 LOCAL HoldShape == [open: Int, reserved: Int, queued: Int, serial: Int, expiry: Int]
 LOCAL Never == -1
 
+(* Release 0.5.0 reads past this rider of a lock's note, and leaves it out as it writes. So `run` names a time in which that *)
+(* has settled nothing. `vouched` is what the run has reserved, and `behind` the pipelines that had to queue at the time `at`. *)
+LOCAL RiderShape == [run: Int, vouched: Int, at: Int, behind: Seq(Int)]
+LOCAL NoRider == [run |-> 0, vouched |-> 0, at |-> 0, behind |-> <<>>]
+
 LOCAL HoldOn(s, key) ==
-    IF IsLocked(s, key) THEN Decode(LockNote(s, key), HoldShape)
-    ELSE [open |-> 0, reserved |-> 0, queued |-> 0, serial |-> 0, expiry |-> IF Expires(s, key) THEN ExpiryOf(s, key) ELSE Never]
+    IF IsLocked(s, key)
+    THEN LET note == LockNote(s, key)
+             old == Decode(note, HoldShape)
+         IN [open |-> old.open, reserved |-> old.reserved, queued |-> old.queued, serial |-> old.serial, expiry |-> old.expiry,
+             rider |-> IF Since(s, "_fixes") /\ Len(Unpack(note)) = 6 THEN Decode(Unpack(note)[6], RiderShape) ELSE NoRider]
+    ELSE [open |-> 0, reserved |-> 0, queued |-> 0, serial |-> 0, expiry |-> IF Expires(s, key) THEN ExpiryOf(s, key) ELSE Never, rider |-> NoRider]
+
+LOCAL Note(old, rider) == Encode(old, HoldShape) \o IF rider = NoRider THEN "" ELSE Pack(<<Encode(rider, RiderShape)>>)
+LOCAL NoteOf(hold) == Note([open |-> hold.open, reserved |-> hold.reserved, queued |-> hold.queued, serial |-> hold.serial, expiry |-> hold.expiry], hold.rider)
 
 LOCAL Keep(key, hold) ==
-    CASE hold.expiry = Never -> <<IF hold.open > 0 THEN Lock(key, Encode(hold, HoldShape)) ELSE Unlock(key)>>
-      [] hold.open > 0       -> <<Lock(key, Encode(hold, HoldShape)), Persist(key)>>
+    CASE hold.expiry = Never -> <<IF hold.open > 0 THEN Lock(key, NoteOf(hold)) ELSE Unlock(key)>>
+      [] hold.open > 0       -> <<Lock(key, NoteOf(hold)), Persist(key)>>
       [] OTHER               -> <<Unlock(key), Expire(key, hold.expiry)>>
 
 LOCAL HasEndedBy(time, hold) == hold.expiry # Never /\ hold.expiry < time
 
 LOCAL InDoubt == "TRYAGAIN the key is in a transaction that has not ended"
+LOCAL Untraced == "ERR outcome unknown: the payer is debited, and a group has lost the record of the credit"
 LOCAL NoCounter == "ERR value is not an integer or out of range"
 
 LOCAL Balance(s, key) == IF key \in DOMAIN s.strings THEN s.strings[key] ELSE "0"
 
 (********************************* Vouchers **********************************)
 
-(* `trust` can make a group forget a transfer whose settle is still to come, or send a settle twice. So the payer's *)
-(* group keeps a voucher for each credit under way, which is the digest of its slip, and a settle must match one.   *)
-(* Such a slip's token ends in the group's incarnation. The others were begun or sent while it kept no vouchers.    *)
-Vouchers == INSTANCE Table WITH Name <- "v", Key <- STRING \X STRING, Row <- Int
+(* `trust` can make a group forget a transfer whose settle is still to come, send a settle twice, or lose one. So the *)
+(* payer's group keeps a voucher for each credit under way, which has its slip, and a settle must match one. Such a   *)
+(* slip's token ends in a postmark. The others were begun or sent while the group kept no vouchers.                   *)
+Vouchers == INSTANCE Table WITH Name <- "v", Key <- STRING \X STRING, Row <- [run: Int, sent: Seq(STRING)]
+LOCAL Receipts == INSTANCE Receipts
 LOCAL Mail == INSTANCE Parcels
+LOCAL Era(s) == Mail!Office(s.rows).incarnation
+
+(* The payer's incarnation at the first credit, how many were sent before this one, and whether it may have lost a settle. *)
+LOCAL PostmarkShape == [era: STRING, tries: Int, forgetful: BOOLEAN]
 
 (* After a reversal, a vouched settle answers nobody. The time keeps its client from getting a later transfer's reply. *)
-LOCAL DatedToken(s, key, hold) == Pack(<<key, PackInt(hold.serial), PackInt(s.now)>>)
+LOCAL DatedToken(s, key, hold, follows) == Pack(<<key, PackInt(hold.serial), Pack(<<PackInt(s.now), IF follows THEN "behind" ELSE "">>)>>)
 
 LOCAL MayBeVouched(slip) == Len(Unpack(Token(slip))) = 3
 LOCAL IsVouched(slip) == Len(Unpack(Token(slip))) = 4
-LOCAL VoucherKey(slip) == LET parts == Unpack(Token(slip)) IN <<parts[1], parts[2]>>
+LOCAL PostmarkOf(slip) == Decode(Unpack(Token(slip))[4], PostmarkShape)
+LOCAL VoucherKey(token) == LET parts == Unpack(token) IN <<parts[1], parts[2]>>
 LOCAL WithToken(slip, parts) == Append(SubSeq(slip, 1, 5), Pack(parts))
+LOCAL Unmarked(sent) == WithToken(sent, SubSeq(Unpack(Token(sent)), 1, 3))
 
-LOCAL SendVouched(s, from, slip) ==
-    LET sent == WithToken(slip, Append(Unpack(Token(slip)), Mail!Office(s.rows).incarnation))
-    IN <<Vouchers!Put(VoucherKey(slip), Fingerprint(Pack(sent))), Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(sent, from)))>>
+LOCAL SendVouched(from, slip, run, postmark) ==
+    LET sent == WithToken(slip, Append(Unpack(Token(slip)), Encode(postmark, PostmarkShape)))
+    IN <<Vouchers!Put(VoucherKey(Token(slip)), [run |-> run, sent |-> sent]), Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(sent, from)))>>
+
+(********************************* Reminders *********************************)
+
+(* While a voucher stays, an alarm sends an echo by way of the payee, ever more seldom. Messages keep their order, so if the *)
+(* echo finds the voucher still there, the credit or its settle is lost.                                                    *)
+(* Both have ops that release 0.5.0 knows, or they would keep a cluster from going back to it. It takes the alarm for one of *)
+(* Ids.tla, and drops an echo, which is a credit or a settle with too few words.                                            *)
+LOCAL Patience == 4000
+LOCAL Reminder(key) == Cmd("forget", <<key[1], "", "", key[2]>>)
+IsReminder(s, c) == c.op = "forget" /\ Len(c.args) = 3 /\ Since(s, "_fixes")
+LOCAL IsEcho(c) == Len(c.args) < 7
+
+(* One of another run may have been settled. *)
+LOCAL IsUnsettled(s, key) == Vouchers!Has(s, key) /\ Vouchers!Get(s, key).run = HoldOn(s, key[1]).rider.run
+
+LOCAL Remind(s, key) ==
+    LET sent == Vouchers!Get(s, key).sent
+    IN Does(Ok, IF ~IsUnsettled(s, key) THEN <<>>
+                ELSE <<Alarm(s.now + Patience + 3 * (s.now - Begun(sent)), Reminder(key)), Send(Cmd("transfer.credit", <<Payee(sent), Token(sent)>>))>>)
+
+LOCAL Echo(s, token) == Does(Ok, IF Since(s, "_fixes") THEN <<Send(Cmd("transfer.settle", <<VoucherKey(token)[1], token>>))>> ELSE <<>>)
+
+LOCAL SendAgain(s, token) ==
+    LET key == VoucherKey(token)
+        voucher == Vouchers!Get(s, key)
+        last == PostmarkOf(voucher.sent)
+    IN Does(Ok, IF ~IsUnsettled(s, key) \/ Token(voucher.sent) # token THEN <<>>
+                ELSE SendVouched(key[1], Unmarked(voucher.sent), voucher.run, [last EXCEPT !.tries = @ + 1, !.forgetful = last.era # Era(s) \/ last.tries > 0]))
 
 (********************************* The payee *********************************)
 
@@ -82,9 +132,24 @@ LOCAL Deposit(s, slip) ==
          [] AddFits(ToInt(old) - hold.reserved, Amount(slip)) -> Fails(InDoubt)
          [] OTHER                -> Fails("ERR increment or decrement would overflow")
 
+(* A settle has the refusal, if any, and then a word more if the payee has a receipt. *)
+LOCAL Settling(from, slip, words) == Send(Cmd("transfer.settle", <<from>> \o slip \o words))
+
+(* A payer that has forgotten nothing repeats a credit only if the payee has forgotten it, and an id only once that has ended. *)
+LOCAL VouchedCredit(s, slip, from) ==
+    LET order == Order(from, slip)
+        mark == PostmarkOf(slip)
+        lasts == Lasts(order) /\ EndOfId(from, slip) >= s.now
+        receipted == Append(Receipts!Put(s, order, mark.era, EndOfId(from, slip)), Settling(from, slip, <<"", "receipt">>))
+        did == IF lasts /\ "_room" \in s.lacks THEN Does(OutOfMemory, <<>>) ELSE Deposit(s, slip)
+    IN CASE Lasts(order) /\ Receipts!Has(s, order, Begun(slip)) /\ (mark.tries > 0 \/ ~Receipts!IsOf(s, order, Begun(slip), mark.era)) -> receipted
+         [] mark.tries > 0 /\ ~lasts /\ (mark.forgetful \/ Era(s) = "") -> <<Settling(from, slip, <<Untraced>>)>>
+         [] did.reply = Ok /\ lasts -> did.effects \o receipted
+         [] OTHER                   -> Append(did.effects, Settling(from, slip, <<did.reply.text>>))
+
 LOCAL Credit(s, slip, from) ==
-    LET did == Deposit(s, slip)
-    IN Does(Ok, Append(did.effects, Send(Cmd("transfer.settle", <<from>> \o Append(slip, did.reply.text)))))
+    IF Since(s, "_fixes") /\ IsVouched(slip) THEN Does(Ok, VouchedCredit(s, slip, from))
+    ELSE LET did == Deposit(s, slip) IN Does(Ok, Append(did.effects, Settling(from, slip, <<did.reply.text>>)))
 
 (********************************* The payer *********************************)
 
@@ -93,69 +158,102 @@ LOCAL Withdraw(s, from, slip) == Store(from, FromInt(ToInt(s.strings[from]) - Am
 (* A refusal that an id does not remember. *)
 LOCAL IsPassing(s, reply) == reply.text = InDoubt \/ (reply = OutOfMemory /\ Since(s, "_fixes"))
 
-(* Debits that began together may be of one pipeline, so none passes another. *)
-LOCAL FollowsAQueued(s, from, slip, hold) == hold.queued > 0 /\ Since(s, "_fixes") /\ Begun(Debits!Get(s, <<from, hold.queued>>)) = Begun(slip)
+(* The library keeps the order of a connection's debits, but for those of one batch. It tells connections apart by id or ticket. *)
+LOCAL Pipeline(c) == IF c.id = "" THEN c.ticket ELSE Fingerprint(c.id)
+LOCAL IsBehind(s, c, hold) == hold.rider.at = s.now /\ \E i \in 1..Len(hold.rider.behind) : hold.rider.behind[i] = Pipeline(c)
+LOCAL PutBehind(s, c, hold) ==
+    IF ~Since(s, "_fixes") \/ IsBehind(s, c, hold) THEN hold
+    ELSE [hold EXCEPT !.rider.behind = Append(IF hold.rider.at = s.now THEN @ ELSE <<>>, Pipeline(c)), !.rider.at = s.now]
+LOCAL Unqueued(hold) == [hold EXCEPT !.rider.behind = <<>>, !.rider.at = 0]
+
+LOCAL FollowsAQueued(s, slip, hold) ==
+    hold.queued > 0 /\ Since(s, "_fixes") /\ MayBeVouched(slip) /\ Unpack(Unpack(Token(slip))[3])[2] # ""
 
 LOCAL IsQueueFull(s, from, slip, hold) ==
     hold.queued >= MostQueued \/ (Since(s, "_fixes") /\ hold.queued * (Size(from) + Size(Pack(slip))) > QueueBytes)
 
-(* The transfer ends with what `did` says. *)
-LOCAL End(s, from, slip, hold, did) ==
-    LET c == Cmd("transfer", <<from>> \o SubSeq(slip, 1, 4))
-        memo == IF IsPassing(s, did.reply) /\ Lasts(c) THEN <<DropId(s, c)>>
-                ELSE Remember(s, c, IdEnd([now |-> Begun(slip)], c), did.reply)
+(* The transfer ends with what `did` says. Its id keeps the reply `kept`. *)
+LOCAL End(s, from, slip, hold, did, kept) ==
+    LET c == Order(from, slip)
+        memo == IF IsPassing(s, did.reply) /\ Lasts(c) THEN <<DropId(s, c)>> ELSE Remember(s, c, EndOfId(from, slip), kept)
     IN Does(did.reply, did.effects \o Keep(from, [hold EXCEPT !.open = @ - 1]) \o memo)
 
-LOCAL Attempt(s, from, slip, hold) ==
+LOCAL Reserve(s, from, slip, hold) ==
+    LET run == IF hold.rider.run = 0 THEN Fingerprint(Token(slip)) ELSE hold.rider.run
+    IN Keep(from, [hold EXCEPT !.reserved = @ + Amount(slip), !.rider.vouched = @ + Amount(slip), !.rider.run = run])
+       \o Append(SendVouched(from, slip, run, [era |-> Era(s), tries |-> 0, forgetful |-> FALSE]), Alarm(s.now + Patience, Reminder(VoucherKey(Token(slip)))))
+
+(* `waiting` is the hold as it is to be if the debit has to queue. *)
+LOCAL Attempt(s, from, slip, hold, waiting) ==
     LET balance == Balance(s, from)
-        Ends(did) == End(s, from, slip, hold, did)
+        Ends(did) == End(s, from, slip, hold, did, did.reply)
         Awaits(next, effect) == Does(Pending(Token(slip)), Append(Keep(from, next), effect))
-        follows == FollowsAQueued(s, from, slip, hold)
+        follows == FollowsAQueued(s, slip, hold)
     IN CASE HasEndedBy(Begun(slip), hold) -> Ends(Fails(InDoubt))
          [] ~IsInt(balance)               -> Ends(Fails(NoCounter))
          [] ~follows /\ ToInt(balance) < Amount(slip) -> Ends(Fails("NOFUNDS the account has less than that"))
          [] follows \/ ToInt(balance) - hold.reserved < Amount(slip) ->
                 IF IsQueueFull(s, from, slip, hold) THEN Ends(Fails(InDoubt))
-                ELSE Awaits([hold EXCEPT !.queued = @ + 1], Debits!Put(<<from, hold.queued + 1>>, slip))
+                ELSE Awaits([waiting EXCEPT !.queued = @ + 1], Debits!Put(<<from, hold.queued + 1>>, slip))
          [] ClusterSlot(Payee(slip)) # ClusterSlot(from) ->
-                IF Since(s, "_fixes") /\ MayBeVouched(slip)
-                THEN Does(Pending(Token(slip)), Keep(from, [hold EXCEPT !.reserved = @ + Amount(slip)]) \o SendVouched(s, from, slip))
+                IF Since(s, "_fixes") /\ MayBeVouched(slip) THEN Does(Pending(Token(slip)), Reserve(s, from, slip, hold))
                 ELSE Awaits([hold EXCEPT !.reserved = @ + Amount(slip)], Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(slip, from))))
          [] OTHER -> LET did == Deposit(s, slip)
                      IN Ends(IF did.reply = Ok THEN Does(Ok, Append(did.effects, Withdraw(s, from, slip))) ELSE did)
 
+(* The repeat of a debit that has yet to send its credit holds up its pipeline, as the debit did. *)
+LOCAL Repeat(s, c, hold) ==
+    LET reply == Repeated(s, c)
+        token == reply.items[1][1]
+    IN Does(reply, IF IsPending(reply) /\ Since(s, "_fixes") /\ Len(Unpack(token)) = 3 /\ hold.open > 0 /\ ~Vouchers!Has(s, VoucherKey(token))
+                   THEN Keep(c.key, PutBehind(s, c, hold)) ELSE <<>>)
+
 (* While the transfer is under way, its id lasts for ever, and makes a repeat wait for the same reply. *)
 LOCAL Begin(s, c) ==
     LET hold == HoldOn(s, c.key)
-        slip == c.args \o <<PackInt(s.now), IF Since(s, "_fixes") THEN DatedToken(s, c.key, hold) ELSE Pack(<<c.key, PackInt(hold.serial)>>)>>
-        did == Attempt(s, c.key, slip, [hold EXCEPT !.open = @ + 1, !.serial = @ + 1])
+        follows == IsBehind(s, c, hold)
+        slip == c.args \o <<PackInt(s.now), IF Since(s, "_fixes") THEN DatedToken(s, c.key, hold, follows) ELSE Pack(<<c.key, PackInt(hold.serial)>>)>>
+        opened == [hold EXCEPT !.open = @ + 1, !.serial = @ + 1]
+        did == Attempt(s, c.key, slip, opened, PutBehind(s, c, opened))
     IN CASE c.key = Payee(c.args)            -> Fails("ERR the two accounts are the same")
-         [] ~IsFirstAttempt(s, c)            -> Does(Repeated(s, c), <<>>)
+         [] ~IsFirstAttempt(s, c)            -> Repeat(s, c, hold)
+         [] follows /\ hold.queued = 0       -> Fails(InDoubt)  \* the one ahead is being tried again
          [] IsPending(did.reply) /\ Lasts(c) -> Does(did.reply, Append(did.effects, PutId(s, c, 2000 * LastSecond, did.reply)))
          [] OTHER                            -> did
 
-LOCAL Settle(s, from, slip, refusal) ==
-    LET hold == HoldOn(s, from)
+(* A credit that cannot be traced has most likely been made, and to debit the payer makes no money. *)
+LOCAL Settle(s, c, slip, hold) ==
+    LET from == c.key
+        refusal == c.args[7]
         retries == [i \in 1..hold.queued |-> Send(Cmd("transfer.retry", <<from>> \o Debits!Get(s, <<from, i>>)))]
                    \o [i \in 1..hold.queued |-> Debits!Drop(<<from, i>>)]
-    IN End(s, from, slip, [hold EXCEPT !.reserved = @ - Amount(slip), !.queued = 0],
-           IF refusal = "" THEN Does(Ok, Append(retries, Withdraw(s, from, slip))) ELSE Does(Failure(refusal), retries))
+        did == CASE refusal = "" -> Does(Ok, Append(retries, Withdraw(s, from, slip)))
+                 [] refusal = Untraced /\ Since(s, "_fixes") ->
+                        Does(Failure(refusal), retries \o <<Withdraw(s, from, slip)>> \o Receipts!PutDoubt(s, Order(from, slip), Token(slip)))
+                 [] OTHER        -> Does(Failure(refusal), retries)
+    IN End(s, from, slip, [Unqueued(hold) EXCEPT !.reserved = @ - Amount(slip), !.queued = 0], did,
+           IF Len(c.args) > 7 /\ Since(s, "_fixes") THEN Receipts!Debited(Order(from, slip)) ELSE did.reply)
 
 (* A message's own reply goes to nobody. *)
 LOCAL Answered(slip, did) == Does(Ok, IF IsPending(did.reply) THEN did.effects ELSE Append(did.effects, Resolve(Token(slip), did.reply)))
 
-LOCAL Redeem(s, from, sent, refusal) ==
-    LET key == VoucherKey(sent)
-        slip == IF IsVouched(sent) THEN WithToken(sent, SubSeq(Unpack(Token(sent)), 1, 3)) ELSE sent
-        settled == Answered(slip, Settle(s, from, slip, refusal))
-    IN CASE ~IsVouched(sent) -> settled
-         [] Vouchers!Has(s, key) /\ Vouchers!Get(s, key) = Fingerprint(Pack(sent)) -> Does(Ok, Append(settled.effects, Vouchers!Drop(key)))
-         [] OTHER            -> Does(Ok, <<>>)
+LOCAL Redeem(s, c) ==
+    LET sent == SlipOf(c)
+        key == VoucherKey(Token(sent))
+        hold == HoldOn(s, c.key)
+        Settled(slip, before) == Answered(slip, Settle(s, c, slip, before)).effects
+    IN CASE ~IsVouched(sent) -> IF hold.reserved - hold.rider.vouched >= Amount(sent) THEN Settled(sent, hold) ELSE <<>>
+         [] Vouchers!Has(s, key) /\ Vouchers!Get(s, key).sent = sent ->
+                Settled(Unmarked(sent), IF IsUnsettled(s, key) THEN [hold EXCEPT !.rider.vouched = @ - Amount(sent)] ELSE hold)
+                \o <<Vouchers!Drop(key), Cancel(Reminder(key))>>
+         [] OTHER            -> <<>>
 
 TransferStep(s, c) ==
     CASE c.op = "transfer"        -> Begin(s, c)
-      [] c.op = "transfer.credit" -> Credit(s, SlipOf(c), c.args[7])
-      [] c.op = "transfer.settle" -> IF Since(s, "_fixes") THEN Redeem(s, c.key, SlipOf(c), c.args[7])
-                                     ELSE Answered(c.args, Settle(s, c.key, SlipOf(c), c.args[7]))
-      [] c.op = "transfer.retry"  -> Answered(c.args, Attempt(s, c.key, c.args, HoldOn(s, c.key)))
+      [] c.op = "forget"          -> Remind(s, <<c.key, c.args[3]>>)
+      [] c.op = "transfer.credit" -> IF IsEcho(c) THEN Echo(s, c.args[1]) ELSE Credit(s, SlipOf(c), c.args[7])
+      [] c.op = "transfer.settle" -> CASE IsEcho(c)          -> SendAgain(s, c.args[1])
+                                       [] Since(s, "_fixes") -> Does(Ok, Redeem(s, c))
+                                       [] OTHER              -> Answered(c.args, Settle(s, c, SlipOf(c), HoldOn(s, c.key)))
+      [] c.op = "transfer.retry"  -> LET hold == HoldOn(s, c.key) IN Answered(c.args, Attempt(s, c.key, c.args, Unqueued(hold), Unqueued(hold)))
 =============================================================================

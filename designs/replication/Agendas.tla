@@ -32,11 +32,11 @@ MostToSweep(elapsed, isAlone, commands) == IF isAlone THEN MostSwept ELSE Min(Sw
         ringing := ringing \cup AgendaOf(AlarmTable, put, DOMAIN put);
     }
 
-    macro RingFirst() {
+    macro RingFirst(time) {
         with (alarm = Soonest(ringing)) {
             now := Max(now, alarm[1]);
             with (command = AlarmCommand(alarm[2])) { SweepNamed(command); };
-            with (effects = Rung(StateLacking(table, rows, now, Lacking(level)), alarm[2])) {
+            with (effects = Rung(StateLacking(table, rows, now, Lacking(level)), alarm[2], time - now)) {
                 for (nth \in 1..Len(effects)) { with (effect = effects[nth]) { Effect(effect); }; };
             };
         };
@@ -57,7 +57,7 @@ MostToSweep(elapsed, isAlone, commands) == IF isAlone THEN MostSwept ELSE Min(Sw
     macro Advance(time, isAlone, commands) {
         for (pass \in 0..(IF isAlone \/ ~HasFixes(level) THEN 0 ELSE 3)) {
             if (IsOverdue(ringing, time) /\ ~restore.loading) {
-                for (rung \in 1..MostToRing(ringing, time, isAlone) * 8 ^ pass) { if (IsOverdue(ringing, time)) { RingFirst(); }; };
+                for (rung \in 1..MostToRing(ringing, time, isAlone) * 8 ^ pass) { if (IsOverdue(ringing, time)) { RingFirst(time); }; };
             };
         };
         with (most = MostToSweep(time - now, isAlone, commands)) {

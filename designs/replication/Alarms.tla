@@ -34,9 +34,9 @@ AlarmCommand(place) ==
     IN [op |-> IF parts[3] \in AlarmOps THEN CHOOSE op \in AlarmOps : op = parts[3] ELSE "_alarm",
         key |-> parts[2], args |-> SubSeq(parts, 4, Len(parts)), id |-> "", ticket |-> 0]
 
-(* An alarm may answer with an error of its own, if it finds nothing to do. *)
-Rung(s, place) ==
-    LET c == AlarmCommand(place)
+(* The ticket says by how many milliseconds an alarm is late. It may answer with an error of its own, if it finds nothing to do. *)
+Rung(s, place, late) ==
+    LET c == [AlarmCommand(place) EXCEPT !.ticket = late]
         did == IF c.op = "_alarm" /\ Since(s, "_fixes") THEN Does(Failed, <<>>) ELSE Stepped(s, c)
     IN <<Dropping("rows", place)>> \o WithFailure(s, c.key, place, did, did.reply \in {Failed, CrossSlot, TooLarge, StringTooLong})
 =============================================================================

@@ -34,6 +34,9 @@ ChangesBy(strings, rows, now, lacks, time, c) ==
     IF c.op = GetOp THEN HasLapsed(MachineState(strings, rows, time), c.key) /\ ~HasLapsed(MachineState(strings, rows, now), c.key)
     ELSE c.key = "" \/ Queried(StateLacking(strings, rows, now, lacks), c) # Queried(StateLacking(strings, rows, time, lacks), c)
 
+(* A string's first expiry takes memory. A full group allows it out of its reserve, since it makes room later. *)
+MayAddExpiry(t, rows, c) == c.op \in TimedOps /\ c.key \in DOMAIN t /\ ExpiryPlace(c.key) \notin DOMAIN rows
+
 (* Their replies, of at most BulkyBytes each, are a small part of what an entry's may hold. *)
 MostGetsAhead == 24
 
@@ -55,7 +58,7 @@ MostGetsAhead == 24
         words = <<>>,       \* the keys and values of the plain SETs that follow in it
         lastSet = <<>>,     \* the place of each key's value among those
         opener = 0,         \* the place in the batch of the SET that a run follows, or 0
-        owing = 0;          \* the bytes that its replies may hold
+        owing = 0;          \* the bytes that its replies may hold, or that it leaves for a snapshot
     { Take(); }
 
     macro Respond(r, answer) {
@@ -73,7 +76,7 @@ MostGetsAhead == 24
         writes := Append(writes, [conn |-> r.conn, seq |-> r.seq, index |-> LogLast(log) + 1, cmd |-> c, more |-> 0]);
         if (c.op # SetOp) {
             if (c.op \in LockingOps) { Claim(r, c); };
-            if (c.op \in GrowingOps) { bulky := LogLast(log) + 1; }
+            if (c.op \in GrowingOps) { bulky := LogLast(log) + 1; owing := owing + BytesAt(table, c, 1, Words(c)); }
             else if (bulky > applied) { owing := EntryBytes; }
             else if (~slim) { owing := owing + ReplyBytes(table, c); }
             else if (c.args # <<>>) { owing := owing + OtherKeys(c) * BulkyBytes; };
@@ -200,13 +203,16 @@ MostGetsAhead == 24
     \* While any node's memory is full, a write that may add data is refused before it is in the log.
     \* The refusal waits like a read: a request ahead of it may yet be redirected, and a deposed leader
     \* could be wrong that an id is new. Only the machine knows an id of its own, so that is looked up through the log.
+    \* A locking command's ticket tells the machine which are of one connection, as a session's name does.
     \* GETs just ahead of a write that will be gathered ride with it. Their pipeline then needs no round, and is answered in one piece.
-    macro TakeOne(requests, i, r, isLast, isFenced, isWary) {
+    macro TakeOne(requests, i, r, isLast, isFenced, isWary, isSpent) {
         if (r.conn \notin DOMAIN conns) { conns := (r.conn :> 0) @@ conns; };
-        with (behind = conns[r.conn], noRoom = (pressure = MemoryFull \/ crowded # {}) /\ r.body.op # DeleteOp /\ r.body.op \notin FreeingOps) {
+        with (behind = conns[r.conn],
+              noRoom = /\ (pressure = MemoryFull \/ crowded # {}) /\ r.body.op # DeleteOp
+                       /\ r.body.op \notin FreeingOps \/ (isSpent /\ MayAddExpiry(table, rows, r.body))) {
             if (behind = Barred) { Respond(r, Moved(leader)); }
             else if (overdue # {} /\ r.body.op \notin LockingOps /\ BusyKeys(r.body, locked, claims) # {}) { PutOff(r, StillLocked, behind); }
-            else if (doubted /\ stamp # NoStamp /\ NeedsTime(r.body.op, r.body.key) /\ ~IsRead(r.body)) { PutOff(r, ClocksDisagree, behind); }
+            else if (doubted /\ stamp # NoStamp /\ NeedsTime(r.body) /\ ~IsRead(r.body)) { PutOff(r, ClocksDisagree, behind); }
             else if (/\ r.body.op = GetOp /\ (behind <= LogLast(log) \/ (words = <<>> /\ gathered = <<>>))
                      /\ ~isFenced /\ slim /\ bulky <= applied /\ ~noRoom /\ ~holding /\ ~isWary /\ ~doubted
                      /\ LET c == AfterGets(requests, i, MostGetsAhead)
@@ -225,6 +231,9 @@ MostGetsAhead == 24
                 conns[r.conn] := Max(behind, LogLast(log) + 1);
             } else if (noRoom /\ (r.body.id = "" \/ IsNewId(r.body, replies, ids, restore, log, applied))) {
                 QueueRefusal(r, OutOfMemory, behind);
+            } else if (r.body.op \in LockingOps /\ r.body.id = "") {
+                with (marked = [r.body EXCEPT !.ticket = r.conn]) { Ride(r, marked); Gather(marked, isLast); };
+                conns[r.conn] := Max(behind, LogLast(log) + 1);
             } else {
                 assert Touched(r.body) \cap foreignKeys = {};
                 Ride(r, r.body);
@@ -248,7 +257,7 @@ MostGetsAhead == 24
     }
 
     \* The writes of a batch share an entry. A request id ends it, because old ids are forgotten only between entries.
-    macro TakeAll(requests, isFenced) {
+    macro TakeEach(requests, isFenced, isSpent) {
         for (i \in 1..Len(requests)) {
             with (r = requests[i], isLast = i = Len(requests)) {
                 if (opener > 0 /\ MayRideInRun(r.body) /\ bulky <= applied /\ r.conn = requests[opener].conn) {
@@ -260,7 +269,7 @@ MostGetsAhead == 24
                     EndRun(requests, i - 1);
                     with (isWary = locked # {} \/ marks # <<>> \/ yielding # {}) {
                         if (isWary) { Screen(r); };
-                        if (r.conn \notin halted) { TakeOne(requests, i, r, isLast, isFenced, isWary); };
+                        if (r.conn \notin halted) { TakeOne(requests, i, r, isLast, isFenced, isWary, isSpent); };
                     };
                 };
                 if (gatheredBytes > 0 /\ (isLast \/ (r.body.id # "" /\ ~IsNumbered(r.body)) \/ owing >= EntryBytes)) {
@@ -269,6 +278,10 @@ MostGetsAhead == 24
                 };
             };
         };
+    }
+
+    macro TakeAll(requests, isFenced) {
+        with (isSpent = stamp # NoStamp /\ (pressure = MemoryFull \/ crowded # {}) /\ reserve = MemoryFull) { TakeEach(requests, isFenced, isSpent); };
         EndScreening();
         if (stamp # NoStamp) {
             if (UsesTime(requests)) { timed := LogLast(log); };

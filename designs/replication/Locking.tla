@@ -8,6 +8,8 @@
 (* of the first go when it is free, and then all of the second.              *)
 EXTENDS Entries
 
+TogetherBytes == 1000  \* about the most that a batch takes of one connection's commands that lock one key. instep.toml sets it.
+
 (* The library's own requests have no keys of the machine's. *)
 Unkeyed == {"ticket", "scan", "state", "backup", "backupHold", "backupRelease", "restore", "_session", "_settle"}
 
@@ -22,15 +24,17 @@ KeyMark(conn, kind, key) == Pack(<<PackInt(conn), kind, key>>)
 KeyMarks(conn, kind, keys) == {KeyMark(conn, kind, key) : key \in keys}
 MarksLeftBy(conn, c, hasBegun) == KeyMarks(conn, "to", AwaitedKeys(c) \ {c.key}) \cup KeyMarks(conn, "from", IF hasBegun THEN {} ELSE {c.key})
 
-(* One that changes nothing only repeats another. *)
+(* One that changes nothing repeats another that has begun. *)
 HasBegun(effects) == effects = <<>> \/ \E i \in 1..Len(effects) : effects[i].space = "mail"
 
 (* The marks that a request may not pass. Messages keep their order, so it need not wait to send one to a key. *)
 (* The machine keeps the order of a key's locking commands that run with no letter between, as a batch's do.  *)
-MarksAhead(conn, c, ofBatch) ==
+(* It may have to queue all of those, so they are few.                                                        *)
+MarksAhead(conn, c, ofBatch, marks) ==
     IF c.op \notin LockingOps THEN KeyMarks(conn, "to", KeysNamed(c))
     ELSE KeyMarks(conn, "to", IF EndsAtOnce(c) THEN AwaitedKeys(c) ELSE {c.key})
-         \cup KeyMarks(conn, "from", AwaitedKeys(c) \ {c.key}) \cup {one \in KeyMarks(conn, "from", {c.key}) : one \notin ofBatch}
+         \cup KeyMarks(conn, "from", AwaitedKeys(c) \ {c.key})
+         \cup {one \in KeyMarks(conn, "from", {c.key}) : one \notin ofBatch \/ marks[one] * Weight(c) >= TogetherBytes}
 
 (* Whether the command that is being applied has a request at this node. *)
 IsAwaited(writes, applied) == writes # <<>> /\ Head(writes).index = applied
@@ -115,7 +119,7 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
     macro Screen(r) {
         if (r.conn \in halted) { Postpone(r); }
         else {
-            with (ahead = {one \in MarksAhead(r.conn, r.body, batchMarks) : one \in DOMAIN marks}) {
+            with (ahead = {one \in MarksAhead(r.conn, r.body, batchMarks, marks) : one \in DOMAIN marks}) {
                 if (ahead # {}) { WaitFor(r, ahead); }
                 else if (<<r.conn, r.seq>> \in overdue) { oldRequests := oldRequests \ {<<r.conn, r.seq>>}; }
                 else if (r.body.op \in LockingOps) { if (r.body.key \in yielding) { Postpone(r); }; }

@@ -39,7 +39,7 @@ Performed(s, c) ==
 Waits(s, c) == LockingOps # {} /\ c.op \notin LockingOps /\ \E key \in AwaitedKeys(c) : ClusterSlot(key) = ClusterSlot(c.key) /\ IsLocked(s, key)
 
 AfterAlarm(s, place) == LET before == WithoutLapsed(s, Keys(AlarmCommand(place)))
-                        IN After(before, From(AlarmCommand(place), Rung(before, place)))
+                        IN After(before, From(AlarmCommand(place), Rung(before, place, 0)))
 
 (* The places of the messages that are first on their way from one slot to another. *)
 Deliverable(s) ==

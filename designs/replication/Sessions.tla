@@ -7,7 +7,7 @@
 (*                                                                           *)
 (* All of that is decided as an entry is applied. A leader logs a numbered   *)
 (* write without looking at its session, and logs its refusal too.           *)
-EXTENDS Group, Machine
+EXTENDS Group, Upgrade
 
 MostSessions == 2   \* that a group keeps. instep.toml sets it,
 NoteBytes == 1000   \* and what the replies of all of them may take
@@ -76,8 +76,10 @@ ByTurn(sessions, names) == InOrder({<<sessions[name].turn, name>> : name \in nam
     }
 
     \* A client that has died never settles its last replies, so the stalest sessions lose theirs first.
+    \* But one that takes over half of the room goes before those.
     macro MakeRoom() {
-        with (order = ByTurn(sessions, {s \in DOMAIN sessions : sessions[s].notes # <<>>})) {
+        with (greedy = {s \in DOMAIN sessions : HasFixes(level) /\ 2 * sessions[s].bytes > NoteBytes},
+              order = ByTurn(sessions, greedy) \o ByTurn(sessions, {s \in DOMAIN sessions : sessions[s].notes # <<>> /\ s \notin greedy})) {
             for (place \in 1..Len(order)) {
                 with (stale = order[place][2], noted = sessions[stale].notes[Len(sessions[stale].notes)].last) {
                     if (noteBytes > NoteBytes) { Settle(stale, noted); };

@@ -22,8 +22,8 @@ Unpassed(readings) == 0 - Attained([p \in DOMAIN readings |-> 0 - readings[p]])
 
 Trusted(own, vouched) == IF own >= vouched /\ own - vouched <= ClockSlack THEN own ELSE vouched
 
-NeedsTime(op, key) == op \in TimedOps \/ (op = "restore" /\ key = "messages")
-UsesTime(requests) == \E i \in 1..Len(requests) : LET op == requests[i].body.op IN op # GetOp /\ op # SetOp /\ NeedsTime(op, requests[i].body.key)
+NeedsTime(c) == c.op \in TimedOps \/ (c.op = "restore" /\ c.key = "messages")
+UsesTime(requests) == \E i \in 1..Len(requests) : LET op == requests[i].body.op IN op # GetOp /\ op # SetOp /\ NeedsTime(requests[i].body)
 
 (*
 --mpcal Timekeeping {

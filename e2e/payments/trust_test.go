@@ -1,16 +1,17 @@
 package payments_test
 
 import (
-	"errors"
+	"encoding/json"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"instep/internal/ops/backup"
 	"instep/internal/ops/cluster"
-	"instep/internal/selftest/known"
 )
 
 // copyDisks kills the first group, and keeps a copy of its disks.
@@ -113,9 +114,43 @@ func TestAPayerIsFreeAgainAfterTrust(t *testing.T) {
 	s.killGroup(0)
 	s.trustCopies()
 	s.expect("FCALL transfer 1 a again 600 {b}other 1 -> OK")
-	var wrong error
-	if got := s.bare(0, "GET b"); strings.HasPrefix(got, locked) {
-		wrong = errors.New(got)
+	s.await(0, "GET b", "4")
+	s.expect(`
+		FCALL transfer 1 b stranded 600 a 60 -> OK
+		GET a -> 58`)
+	// The credit of "back" has come again, unless the other group had dropped it.
+	if s.do("GET b") == "41" {
+		s.requireFlaws()
+	} else {
+		s.expect("GET b -> 40")
+		s.requireFlaws(backup.Flaw{Kind: backup.Uncredited, Key: "a", ID: "back", Payee: "b", Amount: "1"})
 	}
-	known.Issue(t, "trust-can-leave-a-payer-locked", wrong)
+}
+
+func TestTheRepeatOfAForgottenTransferPaysOnce(t *testing.T) {
+	t.Parallel()
+	s := up(t, 2, "--layout", "node")
+	s.expect("SET b 100 -> OK")
+	s.copyDisks()
+	s.startGroup(0)
+	s.expect("FCALL transfer 1 b rent 600 a 60 -> OK")
+	s.killGroup(0)
+	s.trustCopies()
+	s.expect("GET b -> 100")
+	s.requireFlaws(backup.Flaw{Kind: backup.Undebited, Key: "b", ID: "rent", Payee: "a", Amount: "60"})
+	s.expect(`
+		FCALL transfer 1 b rent 600 a 60 -> OK
+		GET b -> 40
+		GET a -> 60`)
+	s.requireFlaws()
+}
+
+// requireFlaws audits a backup.
+func (s *store) requireFlaws(want ...backup.Flaw) {
+	s.t.Helper()
+	var result backup.Result
+	out, err := exec.Command(tool, "backup", "--audit", "--json", "--timeout", "1m", "-o", filepath.Join(s.t.TempDir(), "file"), "--dir", s.Dir).Output()
+	if must(s.t, json.Unmarshal(out, &result)); !slices.Equal(result.Flaws, want) || (err == nil) != (len(want) == 0) {
+		s.t.Errorf("the audit gives %v and %s", err, out)
+	}
 }

@@ -1,7 +1,6 @@
 package mixed_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 // store is the store with this value of NewCommands, with some pairs of texts replaced behind that,
@@ -121,17 +119,12 @@ func TestACommandThatWaitsForALevelIsNoEdit(t *testing.T) {
 func TestATimedCommandThatWaitsForALevelIsNoEdit(t *testing.T) {
 	t.Parallel()
 	old, next := store(t, "<<>>"), store(t, `<<"debit">>`, "TimedOps == {", `TimedOps == {"debit", `)
-	var wrong error
 	for _, way := range [][2]mixed.Version{{old, next}, {next, old}} {
 		edits, err := mixed.Edits(way[0], way[1])
-		must(t, err)
-		for _, edit := range edits {
-			if wrong = fmt.Errorf("it lists %v", edit); !strings.Contains(wrong.Error(), "NeedsTime") {
-				t.Error(wrong)
-			}
+		if must(t, err); len(edits) > 0 {
+			t.Errorf("the edits are %v", edits)
 		}
 	}
-	known.Issue(t, "a-new-timed-command-is-called-an-edit", wrong)
 }
 
 func TestAStoreFromBeforeLevelsIsNotCalledUnsafe(t *testing.T) {

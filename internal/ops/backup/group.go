@@ -28,6 +28,8 @@ type Options struct {
 	Port int
 	// Holds says that the design can fix one moment for all groups.
 	Holds bool
+	// Audits asks a backup to list its flaws.
+	Audits bool
 	// Migrations asks the hosts which migrations have rewritten their data. It gives nil if that is not known, and fails if they differ.
 	Migrations func(context.Context) ([]string, error)
 	// Stated is the migrations that a file's data has been through, by the operator's word. It is nil without that.
@@ -66,6 +68,8 @@ type Result struct {
 	// Unfit is why a restore would refuse a backup, if it would. Such a file replaces no other, and File is its name.
 	Unfit string `json:"unfit,omitempty"`
 	File  string `json:"file,omitempty"`
+	// Flaws is what an audit has found.
+	Flaws []Flaw `json:"flaws,omitempty"`
 }
 
 // errFull says that a group had no room for a write.

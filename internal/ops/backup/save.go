@@ -64,6 +64,7 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 		return Result{}, err
 	}
 	defer w.discard()
+	w.audits = o.Audits
 	m := &meter{say: o.Progress}
 	m.begin("Backing up", total, "keys")
 	err = eachSpread(ctx, groups, func(ctx context.Context, g *group) error {

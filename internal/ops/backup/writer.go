@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,9 @@ func (s *spool) write(frame []byte) error {
 type writer struct {
 	name string
 	time int64 // for the last frame
-	mu   sync.Mutex
+	// audits says that commit also fills in Flaws.
+	audits bool
+	mu     sync.Mutex
 	spool
 }
 
@@ -97,8 +100,11 @@ func (w *writer) commit(ctx context.Context, m *meter, result *Result) error {
 	}
 	written := &reader{file: w.file}
 	refusal := written.check(ctx, m)
-	if ctx.Err() != nil {
-		return ctx.Err()
+	if refusal == nil && w.audits {
+		result.Flaws, err = written.audit(ctx)
+	}
+	if err := cmp.Or(ctx.Err(), err); err != nil {
+		return err
 	}
 	result.Bytes = written.size
 	result.Keys = w.keys - written.expiries

@@ -63,6 +63,9 @@ func TestTheCornersOfIdsAndTransfers(t *testing.T) {
 		rich == Then(empty, <<"set", "a", "100">>)
 		paying == Then(rich, Pay("b", "60"))
 		Run1(s) == Using(s, LAMBDA before : Delivered(before, 1).state)
+		On(s, words, id, ticket) == Using(s, LAMBDA before : Performed(before, [Request(Head(words), Tail(words)) EXCEPT !.id = id, !.ticket = ticket]).state)
+		Later(s, ms) == Using(s, LAMBDA before : Elapsed(before, before.now + ms, 9))
+		queueing == Then(paying, Pay("c", "90"))
 		large == Then(Then(empty, <<"set", "k", Padding(19)>>), <<"once", "k", "x", "1", "getex", "k", "", "", "", "", "">>)
 		larger == Then(large, <<"once", "k", "y", "1", "getex", "k", "", "", "", "", "">>)
 		AlarmsOf(s) == AgendaOf(AlarmTable, s.rows, DOMAIN s.rows)`, map[string]string{
@@ -82,12 +85,22 @@ func TestTheCornersOfIdsAndTransfers(t *testing.T) {
 			IN Run1([s EXCEPT !.now = 5000, !.strings = ("b" :> "5") @@ @, !.rows = (ExpiryPlace("b") :> PackInt(14000)) @@ @]).strings["b"] = "6"`,
 		"a full group opens no account, until it has room": `LET s == Run1(New(Run1([paying EXCEPT !.lacks = LackingFor(LetterChore(0, <<>>, TRUE), Level)])))
 			IN s.strings = rich.strings /\ IsPending(Do(s, Pay("b", "60")).reply)`,
-		"no debit of a batch passes a queued one": `Len(Transit(Then(Then(paying, Pay("c", "90")), Pay("d", "30")))) = 1`,
-		"the queue is bounded in bytes":           `Do(Then(paying, Pay("c", "90")), <<"transfer", "a", "", "0", Padding(18), "90">>).reply = StillLocked`,
-		"a value is no key":                       `BusyKeys(Request("set", <<"{a}name", "a">>), {"a"}, <<>>) = {} /\ BusyKeys(Request("mset", <<"{a}name", "", "a", "">>), {"a"}, <<>>) = {"a"}`,
-		"no string outgrows a backup":             `Do(empty, <<"setif", "k", Padding(21), "", "", "">>) = [state |-> empty, reply |-> StringTooLong]`,
-		"a remembered list has its weight":        `Remembered("id", List(<<Padding(12)>>), Level) > 4096`,
-		"SumOver takes many members":              `Design!SumOver(1..30000, LAMBDA i : 1) = 30000`,
+		"no debit of a batch passes a queued one":       `Len(Transit(Then(Then(paying, Pay("c", "90")), Pay("d", "30")))) = 1`,
+		"a debit of another connection or session does": `Len(Transit(On(On(queueing, Pay("d", "30"), "", 7), Pay("e", "1"), "s", -1))) = 3`,
+		"each connection waits behind its own":          `Len(Transit(Then(On(On(queueing, Pay("d", "80"), "", 7), Pay("e", "1"), "", 7), Pay("f", "1")))) = 1`,
+		"no debit passes the repeat of a queued one":    `Len(Transit(On(On(Later(queueing, 1), Pay("c", "90"), "", 7), Pay("d", "30"), "", 7))) = 1`,
+		"one may pass the repeat of one that is sent":   `Len(Transit(On(On(Later(queueing, 1), Pay("b", "60"), "", 7), Pay("d", "30"), "", 7))) = 2`,
+		"a full group gives no receipt": `LET s == Run1(New(Run1([Then(paying, <<"set", "b", "0">>) EXCEPT !.lacks = {"_room"}])))
+			IN s.strings = [a |-> "100", b |-> "0"] /\ s.rows = <<>>`,
+		"a transfer that 0.5.0 has settled is not sent again": `Transit(Later(New(Run1(Old(Run1(paying)))), 5000)) = <<>>`,
+		"an echo does nothing for 0.5.0":                      `Using(Old(WithoutMessage(Later(paying, 5000), 1)), LAMBDA s : Run1(s) = WithoutMessage(s, 1))`,
+		"a late alarm sweeps later": `Using(large, LAMBDA s : LET after == After(s, Rung(s, Soonest(AlarmsOf(s))[2], 60000))
+			IN DOMAIN after.rows = DOMAIN s.rows /\ Soonest(AlarmsOf(after))[1] > s.now + 60000)`,
+		"the queue is bounded in bytes":    `Do(Then(paying, Pay("c", "90")), <<"transfer", "a", "", "0", Padding(18), "90">>).reply = StillLocked`,
+		"a value is no key":                `BusyKeys(Request("set", <<"{a}name", "a">>), {"a"}, <<>>) = {} /\ BusyKeys(Request("mset", <<"{a}name", "", "a", "">>), {"a"}, <<>>) = {"a"}`,
+		"no string outgrows a backup":      `Do(empty, <<"setif", "k", Padding(21), "", "", "">>) = [state |-> empty, reply |-> StringTooLong]`,
+		"a remembered list has its weight": `Remembered("id", List(<<Padding(12)>>), Level) > 4096`,
+		"SumOver takes many members":       `Design!SumOver(1..30000, LAMBDA i : 1) = 30000`,
 	})
 }
 

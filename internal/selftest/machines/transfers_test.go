@@ -40,22 +40,34 @@ func TestAMistakeInATransferFailsACheck(t *testing.T) {
 		"the first settle unlocks":       {file, "!.open = @ - 1]", "!.open = 0]", "RepliesAreTrue"},
 		"the lock stays":                 {file, "!.open = @ - 1]", "!.open = @]", "TransfersEnd"},
 		"a refused credit is debited":    {file, "Does(Failure(refusal), retries)", "Does(Failure(refusal), Append(retries, Withdraw(s, from, slip)))", "UnlockedKeysAreTrue"},
-		"a refused credit is confirmed":  {file, "Append(slip, did.reply.text)", `Append(slip, "")`, "RepliesAreTrue"},
+		"a refused credit is confirmed":  {file, "-> Append(did.effects, Settling(from, slip, <<did.reply.text>>))", `-> Append(did.effects, Settling(from, slip, <<"">>))`, "RepliesAreTrue"},
 		"a settle takes nothing off":     {file, "Does(Ok, Append(retries, Withdraw(s, from, slip)))", "Does(Ok, retries)", "UnlockedKeysAreTrue"},
 		"a queued debit is forgotten":    {file, `[i \in 1..hold.queued |-> Send(`, `[i \in 1..0 |-> Send(`, "TransfersEnd"},
 		"a repeat under way runs again":  {file, `IsPending(did.reply) /\ Lasts(c) ->`, "FALSE ->", "RepliesAreTrue"},
 		"TRYAGAIN is remembered":         {file, `IsPassing(s, did.reply) /\ Lasts(c)`, "FALSE", "RepliesAreTrue"},
 		"two transfers share a token":    {file, "!.serial = @ + 1", "!.serial = @", "RepliesAreTrue"},
-		"a locked payer expires":         {file, "<<Lock(key, Encode(hold, HoldShape)), Persist(key)>>", "<<Lock(key, Encode(hold, HoldShape))>>", "TheSameKeysExist"},
+		"a locked payer expires":         {file, "<<Lock(key, NoteOf(hold)), Persist(key)>>", "<<Lock(key, NoteOf(hold))>>", "TheSameKeysExist"},
 		"the payer loses its expiry":     {file, "<<Unlock(key), Expire(key, hold.expiry)>>", "<<Unlock(key)>>", "UnlockedKeysAreTrue"},
 		"a credit joins an expired key":  {file, "hold.expiry < time", "FALSE", "UnlockedKeysAreTrue"},
-		"any voucher will do":            {file, `/\ Vouchers!Get(s, key) = Fingerprint(Pack(sent))`, "", "RepliesAreTrue"},
+		"any voucher will do":            {file, `/\ Vouchers!Get(s, key).sent = sent`, "", "RepliesAreTrue"},
 		"incarnations share vouchers":    {file, "Mail!Office(s.rows).incarnation", `""`, "RepliesAreTrue"},
-		"a settle needs no voucher":      {file, "CASE ~IsVouched(sent) -> settled", "CASE ~Vouchers!Has(s, key) -> settled", "RepliesAreTrue"},
-		"an older settle is ignored":     {file, "CASE ~IsVouched(sent) -> settled", "CASE FALSE -> settled", "TransfersEnd"},
-		"a voucher can be used twice":    {file, "Append(settled.effects, Vouchers!Drop(key))", "settled.effects", "TransfersEnd"},
-		"an older slip gets a voucher":   {file, `/\ MayBeVouched(slip)`, "", "RepliesAreTrue"},
+		"a settle needs no voucher":      {file, "CASE ~IsVouched(sent) ->", "CASE ~Vouchers!Has(s, key) ->", "RepliesAreTrue"},
+		"an older settle is ignored":     {file, "CASE ~IsVouched(sent) ->", "CASE FALSE ->", "TransfersEnd"},
+		"a voucher can be used twice":    {file, "<<Vouchers!Drop(key), ", "<<", "TransfersEnd"},
+		"an older slip gets a voucher":   {file, `/\ MayBeVouched(slip) THEN`, "THEN", "RepliesAreTrue"},
 		"an overflow ignores the lock":   {file, "AddFits(ToInt(old) - hold.reserved, Amount(slip))", "FALSE", "UnlockedKeysAreTrue"},
+	})
+}
+
+func TestAMistakeInMendingALossFailsACheck(t *testing.T) {
+	t.Parallel()
+	const file = "Transfers.tla"
+	requireCaught(t, "kv", func(c project.Check) bool { return filepath.Base(c.Module) == "Losses.tla" }, map[string]mistake{
+		"no credit is sent again":    {file, `\/ Token(voucher.sent) # token`, `\/ TRUE`, "NoPayerStaysLocked"},
+		"a receipt is overlooked":    {file, "Receipts!Has(s, order, Begun(slip))", "FALSE", "PaidAtMostOnce"},
+		"an untraced credit is paid": {file, `(mark.forgetful \/ Era(s) = "")`, "FALSE", "PaidAtMostOnce"},
+		"any older settle counts":    {file, "hold.reserved - hold.rider.vouched >=", "hold.reserved >=", "HalvesAreListed"},
+		"the payer keeps no record":  {file, "Len(c.args) > 7", "FALSE", "HalvesAreListed"},
 	})
 }
 
