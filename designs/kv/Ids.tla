@@ -33,13 +33,13 @@ LOCAL PlaceOf(s, c) ==
         spare == Pack(<<IdTable, Unpack(usual)[2], "", seal>>)
     IN IF Since(s, "_fixes") /\ (Counts(s, spare) \/ (Counts(s, usual) /\ Contradicts(s.rows[usual], 1, seal))) THEN spare ELSE usual
 
-PutId(s, c, end, reply) ==
+LOCAL RowOf(s, c, end, reply) ==
     LET memo == Encode(<<end, Digest(c), CHOOSE i \in 1..Len(Kinds) : Kinds[i] = reply.kind, reply.n, reply.text, reply.items>>, Memo)
-    IN Putting("rows", PlaceOf(s, c),
-               CASE Since(s, "_fixes") -> memo \o Pack(<<IdSeal(c) \o CommandSeal(c)>>)
-                 [] reply.kind = "ok"  -> Pack(<<PackInt(end), PackInt(Digest(c))>>)
-                 [] reply.kind = "int" -> Pack(<<PackInt(end), PackInt(Digest(c)), PackInt(reply.n)>>)
-                 [] OTHER              -> memo)
+    IN CASE Since(s, "_fixes") -> memo \o Pack(<<IdSeal(c) \o CommandSeal(c)>>)
+         [] reply.kind = "ok"  -> Pack(<<PackInt(end), PackInt(Digest(c))>>)
+         [] reply.kind = "int" -> Pack(<<PackInt(end), PackInt(Digest(c)), PackInt(reply.n)>>)
+         [] OTHER              -> memo
+PutId(s, c, end, reply) == Putting("rows", PlaceOf(s, c), RowOf(s, c, end, reply))
 
 DropId(s, c) == Dropping("rows", PlaceOf(s, c))
 
@@ -79,8 +79,8 @@ Repeated(s, c) ==
       [] ~IsFirstCommand(s, c) -> Failure("IDREUSED the id was already used with another command")
       [] OTHER                 -> FirstReply(s, c)
 
-(* While memory is full, this runs in place of a command with an id. *)
-AsRecall(c) == [c EXCEPT !.op = "recall", !.args = <<c.args[1], c.args[2], PackInt(Digest(c)), CommandSeal(c)>>]
+(* While memory is full, this runs in place of a command with an id. Its last argument but one is a payee, as a transfer's is. *)
+AsRecall(c, payee) == [c EXCEPT !.op = "recall", !.args = <<c.args[1], c.args[2], PackInt(Digest(c)), CommandSeal(c), payee, "">>]
 Recall(s, c) == Does(IF IsFirstAttempt(s, c) THEN OutOfMemory ELSE Repeated(s, c), <<>>)
 
 (******************************** Forgetting *********************************)
@@ -94,9 +94,8 @@ LOCAL Paced(s) == Size(s.rows) \div (2 * SweepPace) + 1
 
 (* The effects that keep a first attempt's reply until the time `end`. Its alarm comes within two more lifetimes. *)
 (* A row that is larger than AlarmBytes has only one alarm, so that is told to look through more.                *)
-Remember(s, c, end, reply) ==
-    LET put == PutId(s, c, end, reply)
-        place == put.key
+LOCAL WithAlarm(s, put, end) ==
+    LET place == put.key
         bytes == Size(place) + Size(put.value)
         lot == Fingerprint(place)
         paced == Paced(s)
@@ -104,9 +103,11 @@ Remember(s, c, end, reply) ==
         spread == IF Since(s, "_fixes") /\ lifetime < paced THEN lifetime ELSE paced
         delay == spread + ((lot \div AlarmBytes) % spread)
         shares == IF Since(s, "_fixes") /\ bytes > AlarmBytes THEN <<PackInt(bytes \div AlarmBytes)>> ELSE <<>>
-    IN CASE ~Lasts(c) -> <<>>
-         [] lot % AlarmBytes >= bytes -> <<put>>
-         [] OTHER -> <<put, Alarm(end + delay, Cmd("forget", <<Unpack(place)[2], place>> \o shares))>>
+    IN IF lot % AlarmBytes >= bytes THEN <<put>> ELSE <<put, Alarm(end + delay, Cmd("forget", <<Unpack(place)[2], place>> \o shares))>>
+
+(* This always reads its arguments. So the compiler may compute them first, and need not write it out at each call. *)
+LOCAL Keeping(s, c, end, reply) == CASE Size(<<s.now, c.op, end, reply.kind>>) >= 0 -> WithAlarm(s, PutId(s, c, end, reply), end)
+Remember(s, c, end, reply) == IF Lasts(c) THEN Keeping(s, c, end, reply) ELSE <<>>
 
 LOCAL Sweep(s, c) ==
     LET shares == IF Since(s, "_fixes") /\ Len(c.args) > 1 THEN UnpackInt(c.args[2]) ELSE 1

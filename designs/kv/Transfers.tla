@@ -162,7 +162,7 @@ LOCAL IsPassing(s, reply) == reply.text = InDoubt \/ (reply = OutOfMemory /\ Sin
 LOCAL Pipeline(c) == IF c.id = "" THEN c.ticket ELSE Fingerprint(c.id)
 LOCAL IsBehind(s, c, hold) == hold.rider.at = s.now /\ \E i \in 1..Len(hold.rider.behind) : hold.rider.behind[i] = Pipeline(c)
 LOCAL PutBehind(s, c, hold) ==
-    IF ~Since(s, "_fixes") \/ IsBehind(s, c, hold) THEN hold
+    IF IsBehind(s, c, hold) \/ c.op # "transfer" \/ ~Since(s, "_fixes") THEN hold
     ELSE [hold EXCEPT !.rider.behind = Append(IF hold.rider.at = s.now THEN @ ELSE <<>>, Pipeline(c)), !.rider.at = s.now]
 LOCAL Unqueued(hold) == [hold EXCEPT !.rider.behind = <<>>, !.rider.at = 0]
 
@@ -183,9 +183,10 @@ LOCAL Reserve(s, from, slip, hold) ==
     IN Keep(from, [hold EXCEPT !.reserved = @ + Amount(slip), !.rider.vouched = @ + Amount(slip), !.rider.run = run])
        \o Append(SendVouched(from, slip, run, [era |-> Era(s), tries |-> 0, forgetful |-> FALSE]), Alarm(s.now + Patience, Reminder(VoucherKey(Token(slip)))))
 
-(* `waiting` is the hold as it is to be if the debit has to queue. *)
-LOCAL Attempt(s, from, slip, hold, waiting) ==
-    LET balance == Balance(s, from)
+(* c is the request, or the message that tries it again. *)
+LOCAL Attempt(s, c, slip, hold) ==
+    LET from == c.key
+        balance == Balance(s, from)
         Ends(did) == End(s, from, slip, hold, did, did.reply)
         Awaits(next, effect) == Does(Pending(Token(slip)), Append(Keep(from, next), effect))
         follows == FollowsAQueued(s, slip, hold)
@@ -194,7 +195,7 @@ LOCAL Attempt(s, from, slip, hold, waiting) ==
          [] ~follows /\ ToInt(balance) < Amount(slip) -> Ends(Fails("NOFUNDS the account has less than that"))
          [] follows \/ ToInt(balance) - hold.reserved < Amount(slip) ->
                 IF IsQueueFull(s, from, slip, hold) THEN Ends(Fails(InDoubt))
-                ELSE Awaits([waiting EXCEPT !.queued = @ + 1], Debits!Put(<<from, hold.queued + 1>>, slip))
+                ELSE Awaits([PutBehind(s, c, hold) EXCEPT !.queued = @ + 1], Debits!Put(<<from, hold.queued + 1>>, slip))
          [] ClusterSlot(Payee(slip)) # ClusterSlot(from) ->
                 IF Since(s, "_fixes") /\ MayBeVouched(slip) THEN Does(Pending(Token(slip)), Reserve(s, from, slip, hold))
                 ELSE Awaits([hold EXCEPT !.reserved = @ + Amount(slip)], Send(Cmd("transfer.credit", <<Payee(slip)>> \o Append(slip, from))))
@@ -213,8 +214,7 @@ LOCAL Begin(s, c) ==
     LET hold == HoldOn(s, c.key)
         follows == IsBehind(s, c, hold)
         slip == c.args \o <<PackInt(s.now), IF Since(s, "_fixes") THEN DatedToken(s, c.key, hold, follows) ELSE Pack(<<c.key, PackInt(hold.serial)>>)>>
-        opened == [hold EXCEPT !.open = @ + 1, !.serial = @ + 1]
-        did == Attempt(s, c.key, slip, opened, PutBehind(s, c, opened))
+        did == Attempt(s, c, slip, [hold EXCEPT !.open = @ + 1, !.serial = @ + 1])
     IN CASE c.key = Payee(c.args)            -> Fails("ERR the two accounts are the same")
          [] ~IsFirstAttempt(s, c)            -> Repeat(s, c, hold)
          [] follows /\ hold.queued = 0       -> Fails(InDoubt)  \* the one ahead is being tried again
@@ -255,5 +255,5 @@ TransferStep(s, c) ==
       [] c.op = "transfer.settle" -> CASE IsEcho(c)          -> SendAgain(s, c.args[1])
                                        [] Since(s, "_fixes") -> Does(Ok, Redeem(s, c))
                                        [] OTHER              -> Answered(c.args, Settle(s, c, SlipOf(c), HoldOn(s, c.key)))
-      [] c.op = "transfer.retry"  -> LET hold == HoldOn(s, c.key) IN Answered(c.args, Attempt(s, c.key, c.args, Unqueued(hold), Unqueued(hold)))
+      [] c.op = "transfer.retry"  -> Answered(c.args, Attempt(s, c, c.args, Unqueued(HoldOn(s, c.key))))
 =============================================================================

@@ -34,6 +34,9 @@ ChangesBy(strings, rows, now, lacks, time, c) ==
     IF c.op = GetOp THEN HasLapsed(MachineState(strings, rows, time), c.key) /\ ~HasLapsed(MachineState(strings, rows, now), c.key)
     ELSE c.key = "" \/ Queried(StateLacking(strings, rows, now, lacks), c) # Queried(StateLacking(strings, rows, time, lacks), c)
 
+(* What is logged for a write that may not run: its refusal, or else the machine's look at its id. *)
+InPlaceOf(c, refusal) == IF refusal = "" THEN [Recalling(c) EXCEPT !.id = c.id, !.ticket = c.ticket] ELSE Refused(c, refusal)
+
 (* A string's first expiry takes memory. A full group allows it out of its reserve, since it makes room later. *)
 MayAddExpiry(t, rows, c) == c.op \in TimedOps /\ c.key \in DOMAIN t /\ ExpiryPlace(c.key) \notin DOMAIN rows
 
@@ -182,9 +185,9 @@ MostGetsAhead == 24
             with (refusal = IF ManagesSession(r.body) THEN ""
                             ELSE IF IsDisabled(r.body, logLevel) THEN NotEnabled.text
                             ELSE IF Strays(r.body) THEN CrossSlot.text
-                            ELSE IF noRoom THEN OutOfMemory.text ELSE "") {
-                if (refusal = "") { GatherInSession(r, r.body); }
-                else { with (refused = Refused(r.body, refusal)) { GatherInSession(r, refused); }; };
+                            ELSE IF noRoom /\ r.body.op \notin IdOps THEN OutOfMemory.text ELSE "") {
+                if (refusal = "" /\ ~(noRoom /\ r.body.op \in IdOps)) { GatherInSession(r, r.body); }
+                else { with (other = InPlaceOf(r.body, refusal)) { GatherInSession(r, other); }; };
             };
         };
     }
@@ -227,7 +230,7 @@ MostGetsAhead == 24
             else if (Strays(r.body)) { Deny(r, CrossSlot, behind); }
             else if (IsLockingOnce(r.body) /\ IsNewId(r.body, replies, ids, restore, log, applied)) { QueueRefusal(r, NotUnderOnce, behind); }
             else if (noRoom /\ r.body.op \in IdOps /\ r.body.id = "") {
-                with (recall = Recalling(r.body)) { Ride(r, recall); Gather(recall, isLast); };
+                with (recall = InPlaceOf(r.body, "")) { Ride(r, recall); Gather(recall, isLast); };
                 conns[r.conn] := Max(behind, LogLast(log) + 1);
             } else if (noRoom /\ (r.body.id = "" \/ IsNewId(r.body, replies, ids, restore, log, applied))) {
                 QueueRefusal(r, OutOfMemory, behind);

@@ -12,4 +12,4 @@ That was read from the code of the first nine. The present five have not been re
 
 **Test.** That test names the five methods, and holds all others to the limit.
 
-**Since then.** The fixes after 0.5.0 made it worse. `Attempt` has 4,760 lines, and four more methods pass the limit: `takeOne`, `screen` and their copies, with 259 to 406. The test lists those too.
+**Since then.** The fixes after 0.5.0 took `Attempt` to 4,760 lines, and the receipts of transfers `TransferStep` to 5,971. The store now has `Remember` read all its arguments, so that it is called. That leaves `Redeem`, `TransferStep`, `screen`, `takeOne` and their copies, with 283 to 562.

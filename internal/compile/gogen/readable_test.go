@@ -86,7 +86,7 @@ func TestLinesAddedToOneModuleMoveNoMethod(t *testing.T) {
 func TestTheStoresCodeIsFormattedAndItsMethodsAreShort(t *testing.T) {
 	t.Parallel()
 	const most = 250
-	knownLong := []string{"Attempt", "TransferStep", "TransferStep2", "DesignOnce", "DesignOnce2", "takeOne", "takeOne2", "screen", "screen2"}
+	knownLong := []string{"Redeem", "Redeem2", "TransferStep", "TransferStep2", "takeOne", "takeOne2", "screen", "screen2"}
 	var wrong error
 	for name, source := range editedStore(t, unchanged) {
 		if filepath.Ext(name) != ".go" {

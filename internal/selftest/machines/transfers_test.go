@@ -54,7 +54,7 @@ func TestAMistakeInATransferFailsACheck(t *testing.T) {
 		"a settle needs no voucher":      {file, "CASE ~IsVouched(sent) ->", "CASE ~Vouchers!Has(s, key) ->", "RepliesAreTrue"},
 		"an older settle is ignored":     {file, "CASE ~IsVouched(sent) ->", "CASE FALSE ->", "TransfersEnd"},
 		"a voucher can be used twice":    {file, "<<Vouchers!Drop(key), ", "<<", "TransfersEnd"},
-		"an older slip gets a voucher":   {file, `/\ MayBeVouched(slip) THEN`, "THEN", "RepliesAreTrue"},
+		"an older slip gets a voucher":   {file, `/\ MayBeVouched(slip) THEN`, "THEN", "TransfersEnd"},
 		"an overflow ignores the lock":   {file, "AddFits(ToInt(old) - hold.reserved, Amount(slip))", "FALSE", "UnlockedKeysAreTrue"},
 	})
 }
