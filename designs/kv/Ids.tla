@@ -106,7 +106,7 @@ LOCAL WithAlarm(s, put, end) ==
     IN IF lot % AlarmBytes >= bytes THEN <<put>> ELSE <<put, Alarm(end + delay, Cmd("forget", <<Unpack(place)[2], place>> \o shares))>>
 
 (* This always reads its arguments. So the compiler may compute them first, and need not write it out at each call. *)
-LOCAL Keeping(s, c, end, reply) == CASE Size(<<s.now, c.op, end, reply.kind>>) >= 0 -> WithAlarm(s, PutId(s, c, end, reply), end)
+LOCAL Keeping(s, c, end, reply) == CASE Size(c.op) + Size(reply.kind) + Size(PackInt(end - s.now)) > 0 -> WithAlarm(s, PutId(s, c, end, reply), end)
 Remember(s, c, end, reply) == IF Lasts(c) THEN Keeping(s, c, end, reply) ELSE <<>>
 
 LOCAL Sweep(s, c) ==

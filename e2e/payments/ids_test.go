@@ -264,3 +264,21 @@ func TestDBSIZELeavesOutKeysThatAreNotYetSwept(t *testing.T) {
 	time.Sleep(time.Until(end) + 2*time.Millisecond)
 	s.expect("DBSIZE -> 1")
 }
+
+func TestOneSessionsLargeRepliesLeaveAnothersAlone(t *testing.T) {
+	t.Parallel()
+	s := up(t, 1)
+	large := strings.Repeat("v", 1_000_000)
+	s.expect("SET large " + large + " -> OK")
+	for _, session := range []string{"ann", "bob"} {
+		s.await(0, "SESSION.OPEN k "+session, "OK")
+	}
+	s.await(0, "NUMBERED ann 1 INCR k", "1")
+	for n := 1; n <= 6; n++ {
+		eventually(t, "the write was answered", func() bool {
+			reply := s.bare(0, fmt.Sprint("NUMBERED bob ", n, " GETEX large"))
+			return reply == large || strings.HasPrefix(reply, "FORGOTTEN")
+		})
+	}
+	s.await(0, "NUMBERED ann 1 INCR k", "1")
+}

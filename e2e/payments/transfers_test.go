@@ -3,6 +3,7 @@ package payments_test
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -149,4 +150,24 @@ func TestALoadOfTransfersChecksEveryBalance(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAQueuedDebitGetsNoneOfItsPipelineRefused(t *testing.T) {
+	t.Parallel()
+	s := up(t, 2)
+	s.expect("SET b 100000 -> OK")
+	db := redis.NewClient(&redis.Options{Addr: s.Nodes[s.leaderOf(0)].Client, MaxRetries: -1, ReadTimeout: patience})
+	defer func() { _ = db.Close() }()
+	payee := "{a}" + strings.Repeat("x", 1000) // so that few fill the queue
+	pipeline := db.Pipeline()
+	for _, amount := range slices.Concat([]int{60000, 60000}, slices.Repeat([]int{1}, 400)) {
+		pipeline.Do(t.Context(), "FCALL", "transfer", 1, "b", "", 0, payee, amount)
+	}
+	replies, _ := pipeline.Exec(t.Context()) // the second is refused
+	for i, reply := range replies {
+		if reply.Err() != nil && strings.Contains(reply.Err().Error(), "TRYAGAIN") {
+			t.Fatalf("transfer %d gets %v", i+1, reply.Err())
+		}
+	}
+	s.await(0, "FCALL transfer 1 b last 600 a 1", "OK")
 }

@@ -26,7 +26,7 @@ The change is behind `Since(s, "vouchers")`, so the stock store's level is now 4
 - A settle counts as before if its transfer was begun or its credit sent below level 49, or while its payer's group is below that.
 - A transfer that is under way at a reversal ends rightly, but its client may get `ERR outcome unknown`, and its voucher stays until that payer uses the row again. At first that client could get [another transfer's reply](a-reversal-swaps-the-replies-of-transfers.md).
 - While a payer's time stands still, two transfers with the same payee and amount and no id can have one slip. If the payee's group is then trusted, a repeated settle of the first can count for the second.
-- [A payer can still stay locked.](trust-can-leave-a-payer-locked.md)
+- [A payer could still stay locked.](trust-can-leave-a-payer-locked.md)
 
 The bank has no such fault, by reading it. It debits and answers at once, and a returned credit only adds to a balance.
 

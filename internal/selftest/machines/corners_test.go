@@ -96,6 +96,8 @@ func TestTheCornersOfIdsAndTransfers(t *testing.T) {
 		"an echo does nothing for 0.5.0":                      `Using(Old(WithoutMessage(Later(paying, 5000), 1)), LAMBDA s : Run1(s) = WithoutMessage(s, 1))`,
 		"a late alarm sweeps later": `Using(large, LAMBDA s : LET after == After(s, Rung(s, Soonest(AlarmsOf(s))[2], 60000))
 			IN DOMAIN after.rows = DOMAIN s.rows /\ Soonest(AlarmsOf(after))[1] > s.now + 60000)`,
+		"a full group's look at an id marks the payee": `LET c == Request("transfer", Tail(Pay("b", "1"))) IN
+			Recalling(c).op \in LockingOps /\ ~EndsAtOnce(Recalling(c)) /\ MarksLeftBy(1, Recalling(c), TRUE) = MarksLeftBy(1, c, TRUE)`,
 		"the queue is bounded in bytes":    `Do(Then(paying, Pay("c", "90")), <<"transfer", "a", "", "0", Padding(18), "90">>).reply = StillLocked`,
 		"a value is no key":                `BusyKeys(Request("set", <<"{a}name", "a">>), {"a"}, <<>>) = {} /\ BusyKeys(Request("mset", <<"{a}name", "", "a", "">>), {"a"}, <<>>) = {"a"}`,
 		"no string outgrows a backup":      `Do(empty, <<"setif", "k", Padding(21), "", "", "">>) = [state |-> empty, reply |-> StringTooLong]`,
