@@ -95,6 +95,6 @@ func TestAMessageOrAnAlarmThatFailsIsKept(t *testing.T) {
 		   /\ twice = <<Putting("rows", once[1].key, Pack(<<PackInt(2), `+message+`>>))>>`,
 		`Arrived(old, `+message+`) = <<>>`,
 		`LET effects == Arrived(new, Pack(<<"credit", "cy", "{cy}ann", "2">>)) IN Len(effects) = 2 /\ FailuresAmong({effects[1].key, effects[2].key}) = {}`,
-		`TableOf(Rung(new, AlarmPlace(Design!Cmd("a removed op", <<"k">>)))[2].key) = FailureTable`)
-	requireOfNodes(t, planted(t, "orders"), `TableOf(Rung(new, AlarmPlace(Design!Cmd("fund", <<"k", "no number">>)))[2].key) = FailureTable`)
+		`TableOf(Rung(new, AlarmPlace(Design!Cmd("a removed op", <<"k">>)), 0)[2].key) = FailureTable`)
+	requireOfNodes(t, planted(t, "orders"), `TableOf(Rung(new, AlarmPlace(Design!Cmd("fund", <<"k", "no number">>)), 0)[2].key) = FailureTable`)
 }
