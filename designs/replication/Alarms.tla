@@ -38,5 +38,5 @@ AlarmCommand(place) ==
 Rung(s, place, late) ==
     LET c == [AlarmCommand(place) EXCEPT !.ticket = late]
         did == IF c.op = "_alarm" /\ Since(s, "_fixes") THEN Does(Failed, <<>>) ELSE Stepped(s, c)
-    IN <<Dropping("rows", place)>> \o WithFailure(s, c.key, place, did, did.reply \in {Failed, CrossSlot, TooLarge, StringTooLong})
+    IN <<Dropping("rows", place)>> \o WithFailure(s, place, did, did.reply \in {Failed, CrossSlot, TooLarge, StringTooLong})
 =============================================================================

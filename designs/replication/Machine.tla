@@ -117,15 +117,15 @@ Requested(s, c) == IF c.op \in MessageOps THEN Fails("ERR the command was not ru
 (* Nobody gets the reply of a message or an alarm. So one that fails is kept in a row of its slot, behind how often it has. *)
 FailureTable == "_f"
 FailuresAmong(places) == {p \in places : TableOf(p) = FailureTable}
-WithFailure(s, key, packed, did, hasFailed) ==
-    LET place == Pack(<<FailureTable, SlotKey(ClusterSlot(key)), PackInt(Fingerprint(packed))>>)
+WithFailure(s, packed, did, hasFailed) ==
+    LET place == Pack(<<FailureTable, SlotKey(ClusterSlot(Owner(packed))), PackInt(Fingerprint(packed))>>)
         times == UnpackInt(Unpack(ValueOr(s.rows, place, Blanks))[1]) + 1
     IN IF hasFailed /\ Since(s, "_fixes") THEN Append(did.effects, Putting("rows", place, Pack(<<PackInt(times), packed>>))) ELSE did.effects
 
+(* Like StepOn, it always reads its arguments. *)
 Arrived(s, message) ==
-    LET c == CommandIn(message, MessageOps)
-        did == Stepped(s, c)
-    IN WithFailure(s, c.key, message, did, did.reply.kind = "error")
+    LET did == Stepped(s, CommandIn(message, MessageOps))
+    IN CASE s.home = Anywhere /\ message # "" -> WithFailure(s, message, did, did.reply.kind = "error")
 
 (* A read without a key is about the whole group. *)
 Queried(s, c) == TryOr(QueryOn(AtHome(s, IF c.key = "" THEN Anywhere ELSE ClusterSlot(c.key)), c), Failed)

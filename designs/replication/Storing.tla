@@ -61,7 +61,7 @@ Absent(t, keys) == {k \in keys : k \notin DOMAIN t}
 
     \* Rows are about to be put at these places.
     macro CountFailures(places) {
-        failures := failures + Cardinality(FailuresAmong(places) \ DOMAIN rows);
+        failures := failures + Cardinality(Absent(rows, FailuresAmong(places)));
     }
 
     macro RowEffect(e) {
