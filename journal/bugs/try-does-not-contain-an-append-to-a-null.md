@@ -12,4 +12,5 @@
 
 **What failed.** Compiled code takes `IsFiniteSet` for true without looking, so it is no test of a set.
 
-**Left.** A send to an id that no node has still stops its node under `Try`.
+**A send** to an id that no node has still stopped its node, since only the settings say which writes are sends and which processes are nodes.
+That test is now added once those are known (`lower/accesses.go`). A multicast with one such id goes to nobody. The test is `TestWhatFailsBehindAMacroIsContained`.

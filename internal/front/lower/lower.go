@@ -123,19 +123,20 @@ type lowerer struct {
 	main     *algorithm // the algorithm that the design runs, if any
 	lender   *module    // the module of the macros that stand in for the design's own, if any do
 
-	modules      []*module
-	open         []*syntax.Module // the modules being elaborated
-	lowering     []*definition    // the definitions being lowered
-	reads        map[*ir.Def]varSet
-	topLevel     map[*ir.Def]bool         // the lowered definitions that are not in a LET
-	standIns     map[*ir.Def]bool         // what an instance substitutes for its variables
-	unsupported  map[*ir.Expr]*diag.Error // errors, if anything evaluates these
-	surplus      map[*ir.Expr][]*ir.Expr  // for a word of Encode, what says that the values which begin with it fit their shapes
-	overrides    map[nameID]*definition   // what the configuration puts in the place of names
-	redefined    map[nameID]meaning       // and in the place of definitions
-	ruledOut     []string                 // the names in Options.Never that disabled a branch
-	onReferences []syntax.Mark            // the marks that only ref parameters have taken, if vetting
-	typeAliases  []syntax.TypeAlias       // those of the files read so far
+	modules       []*module
+	open          []*syntax.Module // the modules being elaborated
+	lowering      []*definition    // the definitions being lowered
+	reads         map[*ir.Def]varSet
+	topLevel      map[*ir.Def]bool         // the lowered definitions that are not in a LET
+	standIns      map[*ir.Def]bool         // what an instance substitutes for its variables
+	unsupported   map[*ir.Expr]*diag.Error // errors, if anything evaluates these
+	surplus       map[*ir.Expr][]*ir.Expr  // for a word of Encode, what says that the values which begin with it fit their shapes
+	overrides     map[nameID]*definition   // what the configuration puts in the place of names
+	redefined     map[nameID]meaning       // and in the place of definitions
+	ruledOut      []string                 // the names in Options.Never that disabled a branch
+	onReferences  []syntax.Mark            // the marks that only ref parameters have taken, if vetting
+	triedAccesses []triedAccess            // those in the blocks of a Try, if errors are contained
+	typeAliases   []syntax.TypeAlias       // those of the files read so far
 
 	errs         diag.List
 	nodes, depth int

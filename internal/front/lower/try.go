@@ -49,16 +49,15 @@ func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.
 		var tests []*ir.Expr
 		parts := b.partsFrom(body[i:])
 		for j, part := range parts {
-			for _, e := range mayFail(part, parts[:j]) {
-				if e != nil && e.Op != ir.OpBool && !b.readsGhost(e) {
-					tests = append(tests, defined(e))
-				}
-			}
+			tests = append(tests, b.testsOf(part, parts[:j])...)
 		}
-		if tests != nil {
+		if tests != nil || slices.ContainsFunc(parts, b.mayRunMacro) {
 			test := b.exitUnless(exit, ir.At{Pos: n.Pos, Macro: s.Origin().Macro}, junction(ir.OpAnd, n.Pos, tests...))
 			test.Observes = !slices.ContainsFunc(parts, func(s ir.Stmt) bool { return !ir.OnlyObserves(s) })
 			out = append(out, test)
+			for _, part := range parts {
+				b.noteAccess(part, test.Cond)
+			}
 		}
 		for _, list := range ir.Blocks(s) {
 			*list = b.tested(n, exit, *list)
@@ -66,6 +65,16 @@ func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.
 		out = append(out, s)
 	}
 	return out
+}
+
+// testsOf lists conditions that all hold only if a node can run s itself, behind the earlier parts of its `||`.
+func (b *stepBuilder) testsOf(s ir.Stmt, earlier []ir.Stmt) (tests []*ir.Expr) {
+	for _, e := range mayFail(s, earlier) {
+		if e != nil && e.Op != ir.OpBool && !b.readsGhost(e) {
+			tests = append(tests, defined(e))
+		}
+	}
+	return tests
 }
 
 // partsFrom gives the first of some statements with the rest of its `||`, or nothing if it is itself a later part of one.

@@ -52,7 +52,12 @@ func (p *Project) Unguarded(lib []string) lower.Options {
 	o.Contain = true
 	adapted := p.Plain()
 	o.Never = slices.DeleteFunc(slices.Clone(p.Never), func(name string) bool { return slices.Contains(adapted.Never, name) })
-	o.Adapt = func(d *lower.Loaded) error { return plain.Compile(d, adapted) }
+	o.Adapt = func(d *lower.Loaded) error {
+		if err := p.containAccesses(d); err != nil {
+			return err
+		}
+		return plain.Compile(d, adapted)
+	}
 	maps.Copy(o.Constants, p.Constants)
 	for name, r := range p.Resources {
 		o.Bindings[name] = lower.Binding{Resource: r.Kind != "" && r.Kind != Private, Ticks: r.Kind == Ticker, Read: r.Read, Type: r.Type}
