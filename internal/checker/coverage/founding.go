@@ -3,6 +3,7 @@ package coverage
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"instep/internal/checker/compiled"
 	"instep/internal/front/ir"
@@ -40,7 +41,7 @@ func (p *Probes) probeFoundings(d *ir.Design, settings project.Settings) {
 	boots := standardBoots(processes)
 	founded, hasOthers := foundedStart(d, boots)
 	cutoffs := cutoffsOf(d.Model)
-	if founded == nil || slices.ContainsFunc(cutoffs, func(e *ir.Expr) bool { return seesFaults(e, boots) }) {
+	if founded == nil || slices.ContainsFunc(cutoffs, func(e *ir.Expr) bool { return seesFaults(d, e, boots) }) {
 		return
 	}
 	mayAvoid := hasOthers && len(cutoffs) > 0
@@ -96,10 +97,31 @@ func cutoffsOf(m ir.Model) (all []*ir.Expr) {
 }
 
 // seesFaults reports whether e reads the number of faults, or a boot other than as a variable of an UNCHANGED or a subscript.
-func seesFaults(e *ir.Expr, boots []*ir.Var) bool {
-	return ir.LooksAt(e, func(e *ir.Expr) bool {
-		return slices.Contains(boots, e.Var) || e.Op == ir.OpCall && fault.IsSupplied(e.Def)
+// A conjunct about that number alone does not count if it holds of 0, since it then allows each step before the first fault.
+func seesFaults(d *ir.Design, e *ir.Expr, boots []*ir.Var) bool {
+	switch {
+	case e.Op == ir.OpCall && len(e.Args) == 0 && e.Def.Body != nil && !e.Def.Recursive && !fault.IsSupplied(e.Def):
+		return seesFaults(d, e.Def.Body, boots)
+	case e.Op == ir.OpAnd:
+		return slices.ContainsFunc(e.Args, func(part *ir.Expr) bool { return seesFaults(d, part, boots) })
+	}
+	isSupplied := func(e *ir.Expr) bool { return e.Op == ir.OpCall && fault.IsSupplied(e.Def) }
+	return ir.LooksAt(e, func(e *ir.Expr) bool { return slices.Contains(boots, e.Var) || isSupplied(e) }) && !holdsWithoutFaults(d, e)
+}
+
+// holdsWithoutFaults reports whether e depends only on FaultsSoFar, and holds if that is 0.
+func holdsWithoutFaults(d *ir.Design, e *ir.Expr) bool {
+	calm := ir.Redefined(e, func(f *ir.Def) *ir.Def {
+		if fault.IsSupplied(f) && strings.HasSuffix(f.Name, "FaultsSoFar") {
+			return &ir.Def{Name: "NoFaults", Pos: f.Pos, Body: &ir.Expr{Op: ir.OpInt, Pos: f.Pos}}
+		}
+		return nil
 	})
+	if !ir.DependsOnlyOn(calm) || ir.Reaches(calm, func(e *ir.Expr) bool { return e.Op == ir.OpTLCGet || e.Op == ir.OpCall && fault.IsSupplied(e.Def) }) {
+		return false
+	}
+	holds, err := eval.New(d).Machine().Const(calm)
+	return err == nil && holds == value.True
 }
 
 // foundedStart gives the values of the boots in an initial state within the constraints in which all are founded, or nil.

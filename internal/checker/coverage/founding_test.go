@@ -9,7 +9,6 @@ import (
 
 	"instep/internal/checker/check"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 const twoBoots = `---- MODULE M ----
@@ -141,32 +140,24 @@ func TestAFoundedStartMustTakeAStep(t *testing.T) {
 	}
 }
 
-func TestAHarmlessBoundOnFaultsKeepsTheFounding(t *testing.T) {
-	got, err := foundings(t, map[string]string{
-		"M.tla": twoBoots,
-		"M.cfg": "CONSTRAINT FewFaults\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
-	})
-	if err != nil {
-		t.Fatal(err)
+func TestAHarmlessConstraintKeepsTheFounding(t *testing.T) {
+	const both = "founding of left, founding of right"
+	design := strings.Replace(twoBoots, "Idling ==", `Keep(x) == UNCHANGED x
+Keeping == Init /\ [][Next \/ Keep(vars)]_vars
+Peek(x) == x[1][1].state = "founded" => UNCHANGED x
+Peeking == Peek(vars)
+Moving == vars' # vars
+Small == FewFaults /\ Shallow
+Faulty == FaultsSoFar >= 1
+FaultyOrBlank == Faulty \/ SomeBlank
+Idling ==`, 1)
+	for config, want := range map[string]string{
+		"CONSTRAINT FewFaults": "", "CONSTRAINT Small": "", "SPECIFICATION Keeping": "", "ACTION_CONSTRAINT Moving": "",
+		"ACTION_CONSTRAINT Peeking": both, "ACTION_CONSTRAINT Faulty": both, "ACTION_CONSTRAINT FaultyOrBlank": both,
+	} {
+		got, err := foundings(t, map[string]string{"M.tla": design, "M.cfg": config + "\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n"})
+		if err != nil || strings.Join(got, ", ") != want {
+			t.Errorf("with %s the holes are %q, and not %q: %v", config, got, want, err)
+		}
 	}
-	var wrong error
-	if got != nil {
-		wrong = fmt.Errorf("the holes are %q", got)
-	}
-	known.Issue(t, "a-harmless-constraint-loses-the-founding", wrong)
-}
-
-func TestAStutteringStepInAnOperatorKeepsTheFounding(t *testing.T) {
-	got, err := foundings(t, map[string]string{
-		"M.tla": strings.Replace(twoBoots, "Idling ==", "Keep(x) == UNCHANGED x\nKeeping == Init /\\ [][Next \\/ Keep(vars)]_vars\nIdling ==", 1),
-		"M.cfg": "SPECIFICATION Keeping\nINVARIANT Safe\nCHECK_DEADLOCK FALSE\n",
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var wrong error
-	if got != nil {
-		wrong = fmt.Errorf("the holes are %q", got)
-	}
-	known.Issue(t, "a-harmless-constraint-loses-the-founding", wrong)
 }
