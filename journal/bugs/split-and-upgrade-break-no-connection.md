@@ -23,7 +23,7 @@ Old nodes of 262fd4c and 277547b0 then show [a bug of their own](a-backup-begins
 Both now give exit code 3 unless they are waived. The test is `TestWhatWasLeftOutNeedsAWaiver`.
 
 - The store now breaks connections in `tour-lone.cfg`, whose split model grew from 249,804 states to 1,442,329.
-- `reclaim.cfg` would have been cheaper, at 54,385, but is refused with a break: a read overtakes a claim that was never answered. That history is legal. `Urgent` seems to keep the unsplit model from it.
+- `reclaim.cfg` would have been cheaper, at 54,385, but is refused with a break: a read overtakes a claim that was never answered. That history is legal. `Urgent` [kept the unsplit model from it](urgent-makes-split-refuse-a-legal-history.md).
 - All eleven of the store's configurations are too large for that client, but for `reclaim.cfg` with two requests. They have waivers, so that gap is now stated, and not closed.
 - `--renew` at first added these waivers by itself where the digests were those of 0.4.0, so that one command brought a copy of that store forward.
   An independent test (by a model) gave `testdata/drops`, which is unsafe, `MaxBreaks = 0` and an unrelated waiver of 0.4.0. `split` exited with 3, `--renew` with 0, and later runs said nothing of connections.

@@ -19,20 +19,21 @@ import (
 // models is the two models of one configuration, with the design's own clients or with a stranger.
 type models struct {
 	*judge
-	config   string
-	design   *ir.Design
-	probed   *ir.Design // for the split model, whose steps are the evidence
-	probes   *coverage.Probes
-	bounds   fault.Bounds
-	stranger *fault.Stranger
-	stamp    string // if the outcome is to be remembered
+	config    string
+	design    *ir.Design
+	probed    *ir.Design // for the split model, whose steps are the evidence
+	probes    *coverage.Probes
+	bounds    fault.Bounds
+	stranger  *fault.Stranger
+	unhurried bool   // the unsplit model leaves out Urgent
+	stamp     string // if the outcome is to be remembered
 
 	outcome
 	// uncompared tells of a step that only the split model has, and that a constraint drops. A later comparison may still refuse.
 	uncompared string
 }
 
-// errTooLarge means that a stranger gives a model more than strangerStates states.
+// errTooLarge means that a stranger, or the lack of Urgent, gives a model too many states.
 var errTooLarge = errors.New("the model is too large")
 
 func (j *judge) modelsOf(config string) (m *models, err error) {
@@ -101,7 +102,7 @@ func (m *models) model(mode fault.Mode) (*ir.Design, error) {
 	}
 	return fault.Apply(design, m.project.Settings, fault.Options{
 		Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger, Breaks: m.needsBreaks(),
-		Reconnects: m.stranger == nil && coverage.MayReconnect(m.project.Settings),
+		Unhurried: m.unhurried, Reconnects: m.stranger == nil && coverage.MayReconnect(m.project.Settings),
 	})
 }
 
@@ -112,7 +113,10 @@ func (m *models) graph(mode fault.Mode, name string) (*graph, error) {
 		return nil, err
 	}
 	opts := explore.Options{Workers: m.opts.Workers, Progress: m.opts.Progress}
-	if m.stranger == nil {
+	if m.unhurried {
+		m.opts.say("%s: exploring the %s without Urgent", m.config, name)
+		opts.MaxStates = m.opts.mostStates()
+	} else if m.stranger == nil {
 		m.opts.say("%s: exploring the %s", m.config, name)
 	} else {
 		m.opts.say("%s: exploring the %s, with any %d requests", m.config, name, m.stranger.Requests)
@@ -122,7 +126,7 @@ func (m *models) graph(mode fault.Mode, name string) (*graph, error) {
 	// A symmetry or a view would merge states whose histories differ.
 	model.Model = ir.Model{Init: whole.Init, Next: whole.Next, Constraints: whole.Constraints, ActionConstraints: whole.ActionConstraints}
 	labelled, err := explore.Labelled(m.ctx, model, opts)
-	if m.stranger != nil && errors.Is(err, explore.ErrIncomplete) && m.ctx.Err() == nil {
+	if opts.MaxStates > 0 && errors.Is(err, explore.ErrIncomplete) && m.ctx.Err() == nil {
 		return nil, errTooLarge
 	} else if err != nil {
 		return nil, err
@@ -161,6 +165,18 @@ func (m *models) compare() (split *graph, err error) {
 		if wider.Failure == nil || m.stranger != nil {
 			unsplit = wider
 			extra, lone, classes = extraHistory(m.ctx, split, unsplit)
+		}
+	}
+	if extra != nil && m.stranger == nil && len(m.bounds.Urgent) > 0 {
+		// Urgent only makes a model smaller, so a history that the whole unsplit model has is legal.
+		calm := *m
+		calm.unhurried = true
+		if wider, err := calm.graph(fault.Unsplit, "unsplit model"); err != nil && !errors.Is(err, errTooLarge) {
+			return nil, err
+		} else if err == nil && wider.Failure == nil {
+			if still, widerLone, widerClasses := extraHistory(m.ctx, split, wider); still == nil {
+				unsplit, extra, lone, classes = wider, nil, widerLone, widerClasses
+			}
 		}
 	}
 	done := Comparison{Bounds: m.bounds.String(), UnsplitStates: unsplit.States(), SplitStates: split.States(), Classes: classes}

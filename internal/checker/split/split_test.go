@@ -128,6 +128,21 @@ func TestAClientThatKeepsItsConnectionIsHeardAfterARestart(t *testing.T) {
 	}
 }
 
+// Only a restart shows the lazy copy, which a crash can lose. Without the split it can come before the copy is made, but not if that is urgent.
+func TestUrgentDoesNotMakeALegalHistoryWrong(t *testing.T) {
+	t.Parallel()
+	p := variant(t, "testdata/counter", edit{`copy = 0,     \* @durable`, "copy = 0, \\* @lazy\n dirty = FALSE,"},
+		edit{"copy := count;", "dirty := TRUE;"}, edit{"Reply(r, copy)", "Reply(r, 0)"}, edit{"Reply(r, count);", "Reply(r, IF dirty THEN -1 ELSE copy);"},
+		edit{"    archetype", "    macro Tidy() { await dirty /\\ copy # count; copy := count; }\n    archetype"},
+		edit{"with (r = port[self]) {", "either { Tidy(); } or with (r = port[self]) {"}, twoOps, bound(`Urgent = {"Tidy"}`))
+	var said []string
+	opts := small
+	opts.Progress = func(text string) { said = append(said, text) }
+	if r := judged(t, p, opts); r.Verdict == Refuse || !strings.Contains(strings.Join(said, "\n"), "without Urgent") {
+		t.Errorf("after %q it got\n%s", said, r)
+	}
+}
+
 func TestSafeSplitsPass(t *testing.T) {
 	for _, c := range []struct {
 		name, design string

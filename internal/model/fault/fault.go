@@ -56,6 +56,8 @@ type Options struct {
 	Breaks bool
 	// Reconnects lets a send open a connection again that a restart has ended.
 	Reconnects bool
+	// Unhurried leaves out the configuration's Urgent, but for what that says of its breaks.
+	Unhurried bool
 	// Stranger, if set, takes the place of the design's clients.
 	Stranger *Stranger
 }
@@ -176,6 +178,9 @@ func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 	m.addLossBudget()
 	if opts.Breaks {
 		m.addBreakBudget()
+	}
+	if opts.Unhurried {
+		m.bounds.Urgent = nil
 	}
 	if len(m.bounds.Urgent) > 0 {
 		m.busy = addVar(m.Design, "busy", nil)
