@@ -32,7 +32,9 @@ OutboxEmptied == \E n \in Node : Route(rows[n], 0).trimmed = 2
 
 LocksHide == \A n \in Node : \A r \in clients[n].replies : r.body # Bulk("hidden") /\ ~IsPending(r.body)
 
-LocksFollowTheRows == \A n \in Node : locked[n] = LocksAmong(DOMAIN rows[n]) /\ DOMAIN promised[n] \subseteq locked[n]
+(* `simulate` holds every machine to this, and only the library's own has its keys for tokens. *)
+LocksFollowTheRows ==
+    \A n \in Node : locked[n] = LocksAmong(DOMAIN rows[n]) /\ (LockingOps = {"lock", "poke"} => DOMAIN promised[n] \subseteq locked[n])
 
 (* A node of release 0.5.0 breaks this. *)
 LocksSurviveSnapshots == InMixedModel \/ LocksFollowTheRows

@@ -34,8 +34,11 @@ OnGroup(store, request) ==
        ELSE {[state |-> store, reply |-> SaysForgotten] : s \in own}
             \cup {[state |-> store, reply |-> SaysSkipped] : s \in {t \in own : -request.ticket \notin DOMAIN t.ran}}
 
+(* The reply of a command that answers Pending comes with a later Resolve, which nothing here follows. *)
+Followed(outcome) == IF "reply" \in DOMAIN outcome /\ outcome.reply = Unknown THEN [state |-> [outcome.state EXCEPT !.beyond = TRUE]] ELSE outcome
+
 (* A client cannot tell when a change of the commands takes effect. *)
-AtAnyLevel(Outcomes(_, _), store, request) == UNION {Outcomes(store, [lacks |-> lacks] @@ request) : lacks \in Arrears}
+AtAnyLevel(Outcomes(_, _), store, request) == {Followed(o) : o \in UNION {Outcomes(store, [lacks |-> lacks] @@ request) : lacks \in Arrears}}
 
 ServeSlot(store, request, during) == Sometime(store, request, during, LAMBDA s, r : AtAnyLevel(OnSlot, s, r))
 ServeGroup(store, request, during) == Sometime(store, request, during, LAMBDA s, r : AtAnyLevel(OnGroup, s, r))

@@ -84,6 +84,7 @@ func TestRepliesOfWhichTheSpecificationHasLostTrackAreUnjudged(t *testing.T) {
 	const put = "Sums!Put(c.key, Held(s, c.key) + ToInt(c.args[1]))"
 	for name, machine := range map[string][]string{
 		"it stores the time": {put, "Sums!Put(c.key, s.now)", "IsRead(c)", `TimedOps == {"add"} IsRead(c)`},
+		"a reply is pending": {"Does(Ok,", "Does(Pending(c.key),"},
 		"an alarm recurs":    {put, put + ", Alarm(s.now + 1, c)", "IsRead(c)", `TimedOps == {"add"} AlarmOps == {"add"} IsRead(c)`},
 	} {
 		var attempts []workload.Attempt

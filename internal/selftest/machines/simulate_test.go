@@ -5,9 +5,26 @@ import (
 	"testing"
 
 	"instep/internal/engine/sim"
+	"instep/internal/front/lower"
+	"instep/internal/model/eval"
 	"instep/internal/model/project"
 	"instep/internal/ops/subject"
 )
+
+func TestAMachinesTokensNeedNotBeItsKeys(t *testing.T) {
+	t.Parallel()
+	loaded := must(lower.Open(must(project.Open(designs + "kv")).Production(nil)))
+	model := eval.New(loaded.Design)
+	state := make(eval.State, len(loaded.Design.Vars))
+	for _, v := range loaded.Design.Vars {
+		if text, isUsed := map[string]string{"locked": "{}", "rows": "<<>>", "promised": `"a token" :> <<>>`}[v.Name]; isUsed {
+			state[v.Index] = must(model.Machine().Const(must(loaded.Expr(v.Name, `[n \in Node |-> `+text+"]"))))
+		}
+	}
+	if !must(model.Machine().Formula(eval.Term{Expr: must(loaded.Expr("the invariant", "LocksFollowTheRows"))}).Holds(state, nil)) {
+		t.Error("the store breaks LocksFollowTheRows while a client waits")
+	}
+}
 
 func TestAMachinesInvariantsAreClaimedUnderEveryFault(t *testing.T) {
 	t.Parallel()
