@@ -32,6 +32,9 @@ IsTimeless(s, c) ==
     IN /\ ran = At(s, 0) /\ AllDeadlines(ran.state) \subseteq AllDeadlines(s)
        /\ At(PutOff(s), s.now + Ages) = IF Expiries(s) = {} THEN ran ELSE At(PutOff(s), s.now)
 
+(* Three times may happen to give one result. So a request that meets no expiry must also run with a time that is no number. *)
+IgnoresTheTime(s, c) == Expiries(s) # {} \/ Performed([s EXCEPT !.now = "s.now, which only the ops in TimedOps may use"], c).reply.kind # ""
+
 LocksOf(s) == LocksAmong(DOMAIN s.rows)
 
 (* An example does not say which of its words are keys, so all count as one slot's, and a node tells a client if they are not. *)
@@ -88,7 +91,7 @@ RequestLaws(s, c, ran) == [
     RepliesAreResults |-> IsResult(ran.reply) /\ ~IsOutOfMemory(ran.reply) /\ ~IsNotEnabled(ran.reply) /\ ~Redirects(ran.reply),
     WritesAskForNoRetry |-> AsksForRetry(ran.reply) => Swept(ran.state) = Swept(s),
     CommandsAreSpecified |-> IsRead(c) = OnlyReads(c) /\ SweptOutcome(Performed(Swept(s), c)) = Specified(Swept(s), c),
-    TimedOpsAreListed |-> c.op \in TimedOps \/ IsTimeless(Swept(s), c),
+    TimedOpsAreListed |-> c.op \in TimedOps \/ (IsTimeless(Swept(s), c) /\ IgnoresTheTime(Swept(s), c)),
     GetOpGets |-> c.op = GetOp => IsRead(c) /\ ran.reply = LookupString(s, c.key),
     SetOpsSet |-> HasPairs(c) => /\ ~IsRead(c) /\ Len(c.args) % 2 = 1 /\ (c.op = SetOp => Len(c.args) = 1)
                                  /\ ran = [state |-> [s EXCEPT !.strings = WithPairs(@, <<c.key>> \o c.args),

@@ -5,7 +5,7 @@
 (*                                   Row <- [balance: Int, held: Nat]        *)
 (*                                                                           *)
 (* Key and Row are shapes that Encode takes. A row belongs to the slot of    *)
-(* its key's first string.                                                   *)
+(* its key's first part.                                                     *)
 EXTENDS Effects
 
 CONSTANTS Name, Key, Row

@@ -51,10 +51,21 @@ OpsAreFree ==
 Lonely == {form.request : form \in {f \in Forms : f.groups = "" /\ f.request.key = "" /\ IsRead(f.request)}}
 KeepsToOneGroup(c) == c \in Lonely => QueryOn(AtHome(state, ClusterSlot("")), c).kind # ""
 
-MayRun(c) == ~IsReserved(c.op) /\ ~Waits(state, c)
+(* The library takes these words for keys, and would answer CROSSSLOT to most clients. *)
+DeclaresItsKeys(c) == Assert(~Strays(c), "each word of DeleteOp, and each other word of SetAllOp, must be declared as a key")
+
+(* A row's slot is that of its key's first part. With the command's key in a later part, nearly every client would get CROSSSLOT. *)
+LeadsWithItsKey(c) ==
+    LET effects == StepOn(AtHome(WithoutLapsed(state, Keys(c)), ClusterSlot(c.key)), c).effects
+        IsMisfiled(e) == e.space = "rows" /\ IsForeign(Owner(e.key), c.key) /\ \E i \in 3..Len(Unpack(e.key)) : Unpack(e.key)[i] = c.key
+    IN Assert(IsRead(c) \/ \A i \in DOMAIN effects : ~IsMisfiled(effects[i]),
+              "a row belongs to the slot of its key's first part, which for a record is the first field in the alphabet; put the command's key there")
+
+MayRun(c) == ~IsReserved(c.op) /\ DeclaresItsKeys(c) /\ ~Waits(state, c)
 
 Init == state = Empty /\ OpsAreFree
 Next ==
     /\ Drains(state, 4)
-    /\ \E c \in Declared : MayRun(c) /\ KeepsToOneGroup(c) /\ state' = Performed(state, c).state /\ (state = Empty => IgnoresOtherSlots(c))
+    /\ \E c \in Declared : MayRun(c) /\ KeepsToOneGroup(c) /\ (state = Empty => IgnoresOtherSlots(c))
+                           /\ LET ran == Performed(state, c) IN state' = ran.state /\ (ran.reply = CrossSlot => LeadsWithItsKey(c))
 =============================================================================

@@ -173,9 +173,13 @@ func TestACommandMustKeepToWhatIsDeclared(t *testing.T) {
 		"keeps the op 'ticket'":                      declaring(`op |-> "held"`, `op |-> "ticket"`),
 		"as a key\", if a client sends `HELD 1`":     must(project.Open(keyless)),
 		"'credit' writes a key of another slot":      edited(t, "bank", "Does(Ok, <<Add(s, to, amount, 0)>>)", `Does(Ok, <<Add(s, to, amount, 0), Erase(from)>>)`),
-		"with reads = true":                          edited(t, "bank", `c.op \in {"balance", "held"}`, `c.op = "balance"`),
-		"with reads = false":                         declaring("reads = true", ""),
-		`tables have the name "a"`:                   edited(t, "bank", `Name <- "h"`, `Name <- "a"`),
+		"must be declared as a key":                  edited(t, "bank", "Depth ==", `DeleteOp == "void" Depth ==`),
+		"its key's first part": edited(t, "bank", "\nIsRead(c) ==", `
+Days == INSTANCE Table WITH Name <- "d", Key <- Int \X STRING, Row <- Int
+IsRead(c) ==`, "credit |-> credit])", "credit |-> credit]), Days!Put(<<1, k>>, 1)"),
+		"with reads = true":        edited(t, "bank", `c.op \in {"balance", "held"}`, `c.op = "balance"`),
+		"with reads = false":       declaring("reads = true", ""),
+		`tables have the name "a"`: edited(t, "bank", `Name <- "h"`, `Name <- "a"`),
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()

@@ -42,6 +42,7 @@ func TestTheLawsRefuseWhatAGroupWouldDoOtherwise(t *testing.T) {
 		"an example between alarms":     {"orders", "NoOverdraft", []string{"4000", "500", `Fails("ERR the account exists")`, "Does(Ok, <<Accounts!Put(c.key, 0)>>)"}},
 		"an alarm that never ends":      {"orders", passes, []string{"4000", "500", "+ ToInt(c.args[1]))>>", "+ ToInt(c.args[1])), Alarm(s.now + 1, c)>>"}},
 		"a daily limit that is untimed": {"limits", "TimedOpsAreListed", []string{"15000", "86400000"}},
+		"an untimed day of the week":    {"limits", "only the ops in TimedOps", []string{`s.now \div 15000`, `IF (s.now \div 86400000) % 7 = 3 THEN 1 ELSE 0`}},
 		"a limit that is timed":         {"limits", passes, []string{"TimedOps == {}", `TimedOps == {"spend"}`}},
 		"an expiry without a string":    {"trials", "OnlyStringsExpire", nil},
 
