@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Three rebooted nodes serve only once they are trusted, and then keep what just one of them holds.
+// Three rebooted nodes serve only once they are trusted, and then keep what just one of them holds. A fourth host, on an empty disk, hears of their starts.
 var trust = fault{"all reboot, and three are trusted", func(r *trial) {
 	r.net.split(r.h[:3], r.h[3:])
 	r.mustServe(r.h[:3])
@@ -25,14 +25,16 @@ var trust = fault{"all reboot, and three are trusted", func(r *trial) {
 	r.forget(r.h...)
 	r.net.reset()
 	r.net.heal()
-	left := []int{pick(r.h[:3]...), r.h[3], r.h[4]}
+	holder := rand.N(3)
+	left, empty := []int{r.h[holder], r.h[3], r.h[4]}, r.h[(holder+1)%3]
+	r.wipe(empty)
 	command := []string{"trust"}
 	for _, n := range r.on(left) {
 		command = append(command, strconv.Itoa(n.ID))
 	}
 	r.bar(r.h, func() {
-		r.start(left...)
-		r.awaitBoot(left...)
+		r.start(append(left, empty)...)
+		r.awaitBoot(append(left, empty)...)
 		if out, err := r.instep(command...); err == nil {
 			r.t.Errorf("trust worked without --accept-loss: %s", out)
 		}

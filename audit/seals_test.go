@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"instep/audit/known"
 )
 
 // shutDown stops hosts cleanly, and takes what their machines had in memory.
@@ -143,16 +141,23 @@ func TestTrustOpensAGroupThatWaitsForReferees(t *testing.T) {
 	r.load.stop()
 	r.awaitNoLag()
 	r.shutDown(r.all()...)
-	r.trustSealed(0, 1, 2)
-	r.awaitStatus(`"waived"`)
-	r.start(3)
-	r.eventually(func() string {
-		if out, _ := r.instep("status"); strings.Contains(string(out), `"waived"`) {
-			return fmt.Sprintf("status still warns beside a fourth host: %s", out)
-		}
-		return ""
-	})
+	r.startSealed(0, 1, 2)
+	if out, err := r.trust(0, 1, 2); err == nil || !strings.Contains(string(out), "nothing was changed") || !strings.Contains(string(out), "old_disks=1") {
+		t.Fatalf("trust gave %v: %s", err, out)
+	}
+	if out, _ := r.instep("set", "old_disks=1"); !strings.Contains(string(out), "have saved the settings") { // two hosts are off
+		t.Fatalf("set says %s", out)
+	}
+	if out, err := r.trust(0, 1, 2); err != nil {
+		t.Fatalf("trust: %v: %s", err, out)
+	}
+	r.load.start(2 * time.Millisecond)
+	r.mustServe(r.all()[:3])
 	r.conclude()
+	r.end(syscall.SIGINT, r.all()...)
+	if out, err := r.instep("down"); err != nil { // set has started a checker
+		t.Errorf("down: %v: %s", err, out)
+	}
 }
 
 func TestOldDisks(t *testing.T) {
@@ -192,7 +197,7 @@ func TestOldDisks(t *testing.T) {
 	r.finish(r.showsLoss)
 }
 
-// trustThenGoBack has three hosts confirm writes after a trust, of which the other two know nothing. The three die, and some go back to their seals.
+// trustThenGoBack has three hosts confirm writes after a trust, beside as few others as that allows. All die, and some of the three go back to their seals.
 func trustThenGoBack(t *testing.T, old ...int) *trial {
 	together(t)
 	r := newTrial(newCluster(t, "node", 1))
@@ -201,10 +206,21 @@ func trustThenGoBack(t *testing.T, old ...int) *trial {
 	for _, h := range old {
 		snapshots = append(snapshots, r.snapshot(h))
 	}
-	r.trustSealed(0, 1, 2)
+	r.startSealed(0, 1, 2)
+	running := []int{0, 1, 2}
+	out, err := r.trust(0, 1, 2)
+	if err != nil && strings.Contains(string(out), "start 1 more") {
+		running = append(running, 3)
+		r.wipe(3)
+		r.startAndBoot(3)
+		out, err = r.trust(0, 1, 2)
+	}
+	if err != nil {
+		t.Fatalf("trust: %v: %s", err, out)
+	}
 	r.load.start(20 * time.Millisecond)
 	r.mustServe(r.all()[:3])
-	r.kill(0, 1, 2)
+	r.kill(running...)
 	r.reboot(old...)
 	for _, putBack := range snapshots {
 		putBack()
@@ -220,27 +236,14 @@ func TestOneOldSealDoesNotUndoATrust(t *testing.T) {
 
 func TestTwoOldSealsDoNotUndoATrust(t *testing.T) {
 	r := trustThenGoBack(t, 0, 1)
-	r.load.stop()
-	r.startAndBoot(0, 1, 3, 4)
-	var wrong error
-	if r.load.served(r.on(r.all()), time.Minute) {
-		r.load.stop()
-		must(t, r.load.readBack())
-		for _, f := range judge(record{r.load.ops, r.barred, r.stopped}) {
-			if f.promise == durable {
-				wrong = fmt.Errorf("an acknowledged write is lost: %s", f.detail)
-			}
-		}
-	}
-	known.Issue(t, "two-old-seals-undo-a-trust", wrong)
+	r.bar(r.all(), func() { r.startAndBoot(0, 1, 3, 4) })
+	r.conclude()
 }
 
-// trustSealed starts hosts that are too few for their seals, and trusts their nodes.
-func (r *trial) trustSealed(hosts ...int) {
+// startSealed starts hosts that are too few for their seals.
+func (r *trial) startSealed(hosts ...int) {
 	r.start(hosts...)
-	args := []string{"trust", "--accept-loss"}
 	for _, h := range hosts {
-		args = append(args, strconv.Itoa(h))
 		r.eventually(func() string {
 			if role := r.status()[h].Role; role != "sealed" {
 				return fmt.Sprintf("node %d is %s", h, role)
@@ -249,9 +252,12 @@ func (r *trial) trustSealed(hosts ...int) {
 		})
 	}
 	r.awaitStatus("instep trust")
-	if out, err := r.instep(args...); err != nil {
-		r.t.Fatalf("trust: %v: %s", err, out)
-	} else if !strings.Contains(string(out), "restore no snapshot") {
-		r.t.Errorf("trust does not warn of old seals: %s", out)
+}
+
+func (r *trial) trust(nodes ...int) ([]byte, error) {
+	args := []string{"trust", "--accept-loss"}
+	for _, id := range nodes {
+		args = append(args, strconv.Itoa(id))
 	}
+	return r.instep(args...)
 }

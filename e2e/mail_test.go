@@ -118,6 +118,7 @@ func TestTrustOfSealedHostsListsItsDoubts(t *testing.T) {
 	t.Parallel()
 	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "5", "--groups", "2", "--layout", "node")
 	instep(t, 0, "down", "--dir", c.Dir)
+	instep(t, 0, "set", "old_disks=1", "--dir", c.Dir) // or three hosts could not be trusted alone
 	must(t, os.RemoveAll(c.WitnessDir()))
 	for _, n := range c.Group(0)[:3] {
 		_, err := machine.Machine{Cluster: c.Cluster}.Start(n.Host)

@@ -50,19 +50,19 @@ It refuses to start on the log of another cluster or host, and on a data folder 
 
 A log has lost data if it ends before the witness's block, before a checkpoint, or before a place that a later block calls flushed. Each host also keeps a *receipt* in `run/`,
 which names its last flushed block and outlives a reboot. The receipt also has its own file's time of birth, if the file system keeps one, so a host knows a copy of the cluster's whole folder.
-A *seal* beside it, which is made anew every 5 s, shows in the same way a backup that was written over the folder.
+A *seal* beside it, which is made anew every 5 s, and with each flush of a host that has no referees and could not catch up, shows in the same way a backup that was written over the folder.
 Without a witness, a host takes either for an old disk.
 
 A mark in `run/` names the one folder in which a host may start. A copy of it is refused unless it was [retired and adopted](../docs/operating.md#procedures), or holds nothing durable.
 A host of several machines that arms its witness and has peers, as the store's do, starts on a copy as on any old disk.
 Once a host has run on another computer, the peers that met it there refuse links from its first one, until either end reboots. With [seals](../docs/runtime.md#seals), peers also remember that through a clean reboot, and tell each other. Empty that data folder to bring it back.
 
-A host that could not catch up from an old disk tells its referees how far it has flushed its log, at most every 100 ms, and again when it stops. No reply waits for that. After a reboot, it shows as `unvouched` until it has found their positions in its log.
+A host that could not catch up from an old disk tells its referees how far it has flushed its log, and its outputs wait until half of them have flushed that. With `old_disks = 0` nothing waits, and it tells them at most every 100 ms. After a reboot, it shows as `unvouched` until it has found their positions in its log.
 For each group it needs all the referees, or a majority of them that have booted. So a group of three stops if one machine reboots while another is down.
 A host answers while it waits, so all machines can start together. One with an empty disk answers only once it has booted.
 
 If its log lacks a position, or a referee is gone for good, `instep status` names a file. Creating it accepts the loss, and the boot is recorded as one on an old disk.
-A snapshot goes unnoticed only if it has all that those referees heard. They miss the last 100 ms and a round trip, any time in which they could not be reached, and up to a second more if they lose power too.
+A snapshot goes unnoticed only if it has all that those referees heard.
 
 A host leaves no seal if it restarts by itself, as in `restart` and `upgrade`, or if two of those four have failed. Clusters with embedded hosts use none.
 
@@ -460,7 +460,7 @@ With `is_read = "OPERATOR"`, it refuses a command whose `reads` is not what that
 
 A client would resend a redirected request behind the later ones of its pipeline. So `moved` waits for their answers, and becomes a plain error if one of them may have run.
 
-- `trust`: The operator vouches for this disk; see `instep trust`. The group's sure nodes get the order too. `term` is a term far beyond any that the group has used, as in `'[op \|-> "trust", n \|-> term]'`. If the design has a `@status` variable `lineage`, a `Seq(Bytes)`, the argument `lineage` is its next value, which ends in a new random id. The design must then [ignore other histories](../docs/protocol.md). Without one, `trust` needs `--absent-stay-off` while a node is absent.
+- `trust`: The operator vouches for this disk; see `instep trust`. The group's sure nodes get the order too. `term` is a term far beyond any that the group has used, as in `'[op \|-> "trust", n \|-> term]'`. If the design has a `@status` variable `lineage`, a `Seq(Bytes)`, the argument `lineage` is its next value, which ends in a new random id. The design must then [ignore other histories](../docs/protocol.md). Without one, `trust` refuses while a node is absent.
 
 `X` is a field such as `balance` or `result.balance`, `reply` for the whole reply, a string or an integer. If `X` is unset, or a model value such as `NULL`, the client gets a null; `error` then gives `ERR outcome unknown`, and `moved` the leader as far as it is known.
 

@@ -36,13 +36,13 @@ It is all in the runtime: a seal that counts puts the witness back, and the boot
 
 **Wrong guesses.** The first idea was only that three peers store that a seal was spent. Rows two to four each break that.
 The first walks, of single messages, missed the last three rows in 400,000 each: those take three or more disks to go back, one after another. Half of the walks now move by whole restarts and rounds, and leave Raft out.
-The last row still shows only once in a million, so this is evidence and no proof. The model has five hosts of one group, and no `trust` or `replace`.
+The last row still shows only once in a million, so this is evidence and no proof. The model has five hosts of one group, and no `replace`. The figures are from before it called `evidence.Seal`, and before its hosts could give up a seal and link early, as for a `trust`.
 
 ## The price
 
 A host that left a seal needs three referees even if it still has its witness. That cannot be avoided. Suppose that two such hosts served with a third alone, and went back to their seals when that died: to the other two, this looks exactly like the clean reboot above.
 
-So after `down`, three of five no longer serve by themselves, and neither do they if two were stopped cleanly and a third is stopped and started. To keep that rare, a host leaves no seal if two of its referees have *failed*, or if it restarts by itself, as in `restart` and `upgrade`.
+So after `down`, three of five no longer serve by themselves, unless `old_disks` is below 2, and neither do they if two were stopped cleanly and a third is stopped and started. To keep that rare, a host leaves no seal if two of its referees have *failed*, or if it restarts by itself, as in `restart` and `upgrade`.
 
 | Option | Why not |
 | --- | --- |
@@ -51,7 +51,7 @@ So after `down`, three of five no longer serve by themselves, and neither do the
 | Boot unsure, and become sure when the seal counts | Every design would need an order for it, and the recording a new kind of boot. |
 | Number the starts | A host on an empty disk knows no number to go on from. A set needs no order, and is begun anew at 4,096. |
 
-A stop waits up to 0.5 s for a silent referee. `trust`, and the file that `status` names, let a host link once two referees know of its start. It goes on trying, and leaves no seal until it has succeeded.
+A stop waits up to 0.5 s for a silent referee. With `old_disks` below 2, a host links once two referees know of its start. It goes on trying for three, and leaves no seal until it has succeeded. No operator can waive the third otherwise, since [two old seals could then count](bugs/two-old-seals-undo-a-trust.md).
 
 A host that still has its memory takes over no start of its own from the referees. One that it lacks was [on another computer](freshness.md#another-computer), and a seal and a reboot must not make that host's old disk count.
 The model has neither lives nor foundings, and so missed [three ways to lose writes](bugs/seals-let-an-old-disk-count.md).
@@ -75,4 +75,4 @@ With `old_disks = 1`, four machines of five served about 0.6 s after their retur
 With three replicas, a seal would need both referees, and all three are a quorum anyway. So it is not used there.
 Designs that do not arm their witness [still wait for a dead referee](bugs/a-dead-referee-keeps-a-majority-down.md). With five replicas a seal would open them, but they would pay the price above, and some of them serve with a minority.
 
-After a waiver, [two old seals can count](bugs/two-old-seals-undo-a-trust.md). Moves, and a disk too full for `.lives`, [were mended later](bugs/a-first-computer-counts-again.md).
+Moves, and a disk too full for `.lives`, [were mended later](bugs/a-first-computer-counts-again.md).

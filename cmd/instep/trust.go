@@ -17,8 +17,7 @@ import (
 type trustCmd struct {
 	Nodes []int `arg:"" name:"node" help:"Node ids, as status shows them."`
 	folderFlag
-	AcceptLoss    bool `help:"Confirm that writes which these nodes' disks lack may be lost."`
-	AbsentStayOff bool `help:"For an earlier release's store: confirm that the group's absent nodes are off, and will start only on empty disks."`
+	AcceptLoss bool `help:"Confirm that writes which these nodes' disks lack may be lost."`
 }
 
 func (c *trustCmd) Run(ctx context.Context, out *Output) error {
@@ -36,14 +35,14 @@ func (c *trustCmd) Run(ctx context.Context, out *Output) error {
 		doubts, err = c.watchMail(ctx, f, out)
 	}
 	if err == nil {
-		err = f.Trust(ctx, c.Nodes, cluster.TrustOptions{AbsentStayOff: c.AbsentStayOff})
+		err = f.Trust(ctx, c.Nodes)
 	}
 	if errors.Is(err, cluster.ErrUnconfirmed) {
 		return errors.Join(out.Result(notice{"incomplete", err.Error()}), Incomplete)
 	} else if err != nil {
 		return out.clusterError(err)
 	}
-	return c.reportTrust(doubts(), f.Status(ctx).Caution(), out)
+	return c.reportTrust(doubts(), out)
 }
 
 // routesTimeout is how long a group has to say what it has sent and run.
@@ -97,20 +96,17 @@ func (c *trustCmd) groups(f *cluster.Folder) (trusted, others []int) {
 }
 
 // reportTrust gives exit code 3 if anything is in doubt.
-func (c *trustCmd) reportTrust(doubts []backup.Doubt, caution string, out *Output) error {
-	if caution != "" {
-		caution = "\nCaution: " + caution + "."
-	}
+func (c *trustCmd) reportTrust(doubts []backup.Doubt, out *Output) error {
 	text := fmt.Sprintf("Trusted %s.", diag.Count(len(c.Nodes), "node"))
 	if len(doubts) == 0 {
-		return out.Result(notice{"trusted", text + caution})
+		return out.Result(notice{"trusted", text})
 	}
 	text += " Some messages between groups are in doubt, so reconcile those groups' data:"
 	for _, d := range doubts {
 		text += "\n    " + d.String()
 	}
 	text += "\nIn the store, open transfers end by themselves. Once all groups serve, \"instep backup --audit\" lists those that are half made."
-	return errors.Join(out.Result(inDoubt{notice{"incomplete", text + caution}, doubts}), Incomplete)
+	return errors.Join(out.Result(inDoubt{notice{"incomplete", text}, doubts}), Incomplete)
 }
 
 type inDoubt struct {

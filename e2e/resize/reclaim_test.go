@@ -12,6 +12,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/handover"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/placement"
 	"instep/internal/ops/cluster"
@@ -130,6 +132,14 @@ func TestARepairedMachineThatReturnsWithTheLastCopyCanBeTrusted(t *testing.T) {
 			f.start("m1")
 			f.requireSaid(f.instep("reclaim", "--host", "4").ends(2), "--accept-loss")
 			f.requireSaid(f.instep("reclaim", "--host", "1", "--accept-loss").ends(2), "host 1 is not being rebuilt")
+			f.eventually("m1 offers its copy", func() bool {
+				tool := f.open("tool")
+				client, err := admin.NewClient(tool.Cluster)
+				f.must(err)
+				_, err = handover.Kept(t.Context(), client, tool.Hosts[newHost])
+				return err == nil
+			})
+			f.requireSaid(f.instep("trust", "--accept-loss", "1", "2").ends(2), "to give that copy up, stop machine m1")
 			f.recoverFromM1()
 			f.instep("resize").ends(0)
 			if value := f.ask("get", "k"); value != "v" {

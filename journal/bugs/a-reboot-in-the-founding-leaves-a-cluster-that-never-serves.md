@@ -1,15 +1,19 @@
-# A reboot in the founding leaves a cluster that does not serve, and `status` gives no advice
+# A reboot in the founding left a cluster that never served
 
-**Found by** an independent tester (a model) of the operator's tools. It is open, and has no test yet.
+**Found by** an independent tester (a model), on three machines.
 
-**Promise.** docs/operating.md: "Give the flag again to a machine that reboots meanwhile", and if a group does not serve, `status` "says what would open it".
+**How it showed.** One machine had been founded. The other two rebooted before their first steps, and got `--found` again, as the manual says. Both then counted as having lost their disks, and no group served.
 
-**Steps.** Three machines start with `--found`. m1 has been founded, and m2 and m3 are still `founding` (a cut link holds that moment). Those two reboot, and get `--found` again.
+**Cause.** A reboot takes the ticket, and the first machine had seen the earlier one.
 
-**Expected.** The cluster serves.
+**Fix.** Each ticket begins with a name that the disk keeps until its first boot. A referee takes a later ticket of that disk if it has had neither a link nor a position from the host.
+It stores both before it confirms anything that rests on them, so a snapshot from the founding is still refused, and a wiped disk has another name.
 
-**What came.** Both stop with "this host now counts as one that has lost its disk", and return unsure. After 25 s no group serves, `status` has no "to open" line, and the verdict has two gaps. 2 of 2 runs. With kills in place of reboots it serves (1 run). `trust` was not tried. K66 and K67 have other triggers.
+| Option | Why not |
+| --- | --- |
+| Found in two rounds | Some host still boots first, and the others can reboot just then. |
+| Draw the same ticket again | A snapshot would bring it back. |
 
-**Cause.** A reboot loses the ticket, and another is drawn (machine/found.go, `drawTicket`). m1 saw the earlier one, so freshness/founding.go:52 refuses. The missing advice is probably the lead at ops/cluster/outage.go:34.
+**Left.** A machine that starts without `--found` after that reboot is blank. So is one whose referee keeps nothing, since that remembers no links.
 
-**Sketch of a fix.** Found in two rounds, so that no host gives up its ticket before all its referees have theirs accepted; or let a referee that can show it never had a link from the asker accept a new ticket. In any case `status` should say what opens a group whose majority is blank.
+**Test.** `TestMachinesThatRebootInTheFoundingAreFoundedAgainUnlessTheyHaveTakenPart`.

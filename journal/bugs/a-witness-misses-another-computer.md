@@ -17,6 +17,6 @@ If the first computer had rebooted, or the copy had run on it, the host waited i
 **Fix.** [Peers remember a host's lives](../freshness.md#another-computer), and refuse the link of one that has had a successor. `retire` puts the witness in doubt.
 It also makes a folder that the heir renames, whose time of birth no backup has. The data folder notes its own time of birth, which decides where the mark is missing.
 
-**What remains.** A node that answers without asking its peers is not stopped by a refused link.
+A node that answers without asking its peers is not stopped by a refused link, so [it asks its referees](a-first-computer-gives-tickets-again.md).
 
 **Tests.** `elsewhere_test.go`, `TestABackupOfARetiredFolderBringsNoRetirementBack` and `TestACopyWithoutRunIsKnownForOne`, in `ops/cluster`.

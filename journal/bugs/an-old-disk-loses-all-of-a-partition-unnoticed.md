@@ -6,9 +6,8 @@
 
 **Cause.** No reply waited for a referee.
 
-**Fix.** Where a group is one node, outputs wait until one referee has the position of their flush. [The decision](../weighing-referees.md) has the cost.
+**Fix.** Outputs wait until half of the host's referees have flushed the position of their flush. A start after a reboot hears a majority of them, and so one of those.
+At first that held only for a group of one node that was not embedded, and a referee flushed once a second. It now holds for each host on several machines that cannot catch up from an old disk. [The decision](../weighing-referees.md) has the cost.
 
-**Test.** `TestALoneNodeConfirmsOnlyWhatARefereeHasHeardOf`. `TestANodeOfTwoConfirmsOnlyWhatARefereeHasHeardOf` is expected to fail.
-
-**Open** for embedded hosts, and for groups of several nodes that do not arm their witnesses. The same wait would close it, and was not tried there: it would stop each design whose last node is meant to go on alone, and each program whose neighbour has ended.
-A referee also flushes what it hears only once a second, so it can forget that much if it loses power too.
+**Tests.** `TestALoneNodeConfirmsOnlyWhatARefereeHasHeardOf`, and `TestANodeOfTwoConfirmsOnlyWhatARefereeHasHeardOf`, which was expected to fail before. `TestOutputsWaitUntilHalfOfTheRefereesHaveTheirFlush` has the count.
+No test runs embedded hosts through this, or cuts a referee's power before its flush.

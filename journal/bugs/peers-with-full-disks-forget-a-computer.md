@@ -17,8 +17,9 @@ They have room for all 1,000 lives that are kept of each peer: 68 kB a peer, or 
 | Keep the note only in the two files | A host that went back to the release before would forget it. |
 | Append each new life to one file | A power cut may garble the whole page, with the earlier lives. |
 
-**What it does not cover.** The same loss needs that no peer has stored the life when all lose power. That can still be so in the moment before their flushes end, or if all their disks are full and take no write in place.
-Those are file systems that copy on write, such as Btrfs and ZFS, and disks that have been full since before the room was taken. A host logs a warning then.
+**The rest.** No peer had stored the life in the moment before their flushes ended, or if all their disks were full and took no write in place, as with Btrfs and ZFS.
+So a host that has learned of a life now holds the outputs of its flushes until it has stored that. No handshake waits, and no loop. A host that cannot store it confirms nothing, and `status` says to make room.
+To refuse the link until then was weighed: the acceptor knows a life to be genuine only once the dialer has begun to send. `TestLivesCountAsStoredOnlyOnceTheDiskHasThem` tests the rule, and no test has such a file system.
 
 **Tests.** `TestAFirstComputerStaysOutAfterAPowerCutOfFullDisks`, in the audit, keeps `run/` on ext4, fills that to the last block, and cuts its power. Without the fix, the group served with the first computer.
 Its earlier form deleted the notes and filled no disk, so it could not tell a fix from another name for the file. `spare_test.go` in `freshness` has torn writes and the size.
@@ -37,7 +38,7 @@ Those showed that running hosts replace `.flushed.seal` too, so the test also ho
 **Does it lengthen the audit?** It took 77 s, of which 67 s are waits that the old one left early, since it failed. It runs beside the others, so it can add a minute if it starts late. The whole audit was not timed.
 
 **Cost.** In eight fresh plans of 5 to 1,000 machines, with up to 8,000 hosts, no host had more than four peers, so each reserves 272 kB. A resized cluster was not measured, and room for a former peer is never given back.
-On a busy machine, the first flush took 4 to 22 ms, a later one 2 to 9 ms, and the reading at a start up to 2 ms. No reply waits for the spares. A host that lacks room for them keeps what it has got, and leaves no seal; that was read, and not run.
+On a busy machine, the first flush took 4 to 22 ms, a later one 2 to 9 ms, and the reading at a start up to 2 ms. No reply waits for the spares while the note fits. A host that lacks room for them keeps what it has got, and leaves no seal; that was read, and not run.
 
 **Damage.** Each of 20,000 cut or garbled spares gave the last note or the one before.
 After a power cut, lives that only a spare had were not written to the plain file, which is all that the release before reads. They now are: `TestLivesThatOnlyTheSpareHasAreFlushedAgain`.

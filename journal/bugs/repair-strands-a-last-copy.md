@@ -24,6 +24,8 @@ A warning was not enough: a trial with two groups named the wrong node after `re
 A second tester found the reverse, with five replicas. `status` advised the copy, at entry 102, while another recovering node had 203. A `trust` of the copy and two empty nodes lost 100 confirmed writes without a warning.
 Now `trust` refuses to leave out the fullest node, whichever that is, of any group with a running node that is being rebuilt.
 
+A warning that comes with `--accept-loss` is too late, so `trust` also refuses while the removed machine runs and offers a copy that has not been fetched. For one that is off it waits a few seconds, and can then only warn.
+
 | Option | Why not. None was built. |
 | --- | --- |
 | Delete the copy unless a `trust` came between | The machine may be off meanwhile, so the cluster file would need a record of each `trust`. That cannot be changed without a majority of the machines. |

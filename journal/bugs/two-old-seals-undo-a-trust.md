@@ -1,15 +1,13 @@
 # Two old seals undo a `trust`
 
-**Open.** No rule can close it and keep what [seals](../seals.md) and `trust` are for.
-
 **Found by** reading [the rule for seals](../seals.md), and then shown on five hosts.
 
-**How it shows.** All five stop cleanly. Three return, are trusted, and confirm writes. Those three die, and two of them come back on snapshots of their disks from before the `trust`.
+**How it showed.** All five stop cleanly. Three return, are trusted, and confirm writes. Those three die, and two of them come back on snapshots of their disks from before the `trust`.
 With the two that were away, they make a group that serves, without those writes. The file that lets a host go on without its referees does the same, and so does `old_disks = 0`, which promises that no disk goes back.
 
 **Cause.** A start is safe from two old disks only if three referees know of it, and a waiver makes do with two. To the four that return, it all looks like one clean reboot.
 
-**Why no rule closes it.** Hosts A to E stop cleanly, and the disks of A and B are copied. Compare two runs.
+**Why some group must wait.** Hosts A to E stop cleanly, and the disks of A and B are copied. Compare two runs.
 
 1. C dies. A, B, D and E reboot and start.
 2. D and E stay off. A, B and C are trusted, and confirm a write. C dies, and A and B get their copies back. A, B, D and E reboot and start.
@@ -28,11 +26,13 @@ It is the same if D and E never stop, and are only cut off meanwhile. So their m
 **Rules that were tried on paper.** That `trust` deletes the seals, draws new registers, or changes the seating or the secret: the copies bring the old ones back, and D and E never heard of the new.
 That seals expire: the second run can be as short as a reboot. That one referee's objection outweighs three that vouch: only C could object, and it is dead.
 
-**What was narrowed.** A waiver used to need no referee, so that only a race kept a single old seal from counting. It now needs two. A group of five cannot serve with fewer anyway.
+**Fix.** The second way out. The waiver is gone, with its file and its caution. How many referees must know of a start follows from `old_disks` alone: three by default, and two with 1 or 0.
+`trust` refuses, before it changes anything, if a host of the group could not reach so many. It does so for hosts of 0.5.0 too, which would still waive. An operator is present at a `trust`, and is not at a reboot, so this wait costs less than the first.
 
-**What to do.** Start the absent machines soon after a `trust`. The window ends once a third referee has heard of each start. Until then, empty a disk and do not restore a snapshot of it.
-`trust` says so, and `status` repeats it while a host that answers is in that state.
-A waiver is only in memory, so a power cut of the three ends the caution, and not the window. A reviewer (a model) saw that in a run, and found the argument above sound.
+**Cost.** A group of five that has three machines left opens only with a fourth, which may be empty, or with `old_disks = 1`. The same holds for three of five after `down`.
+The finder's script for [the doubts of sealed hosts](trust-of-sealed-hosts-lists-no-doubts.md) trusts three of five, and so now fails in its set-up. `TestTrustOfSealedHostsListsItsDoubts` takes its steps with `old_disks = 1`.
 
-**Tests.** `TestTwoOldSealsDoNotUndoATrust` in the audit is expected to fail. `TestAWaiverStillNeedsTwoRefereesOfFour` in `freshness` shows the narrowing, and `TestTrustOpensAGroupThatWaitsForReferees` the caution and its end.
-`TestOneOldSealDoesNotUndoATrust` passed before that too, since the audit cannot delay a notice and let a link through.
+**Left.** A machine that was replaced, and then returns beside two disks from before that, is [a third old disk](trust-loses-writes-on-an-earlier-store.md).
+
+**Tests.** `TestTwoOldSealsDoNotUndoATrust` in the audit trusts three hosts beside as few others as the tool allows. `TestTrustOpensAGroupThatWaitsForReferees` has the refusal, and the way by `old_disks`.
+In `sealmodel` the flaw `waived` is the old rule, and broke 1 walk of 40,000. The audit's fault "all reboot, and three are trusted" now starts a fourth host on an empty disk.

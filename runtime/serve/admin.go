@@ -134,7 +134,6 @@ func (s *server) report(ctx context.Context) *admin.Report {
 		Level: s.config.Design.Schema.Level, Revision: s.machine.Revision, Unproven: !s.health.fit.Load(), Backup: backupPort(s.config.Design)}
 	report.Rotation = s.machine.Current().Rotation
 	report.Unlinked = s.whyUnlinked()
-	report.Waived = s.isWaived()
 	report.State, report.Problem = s.health.state(hungAfter)
 	if report.State == "" && s.lock.Leaving() {
 		report.State, report.Problem = admin.Stopping, admin.Stranded

@@ -47,9 +47,17 @@ func (s *server) reliesOnDisk() bool {
 // handleFreshness makes the host a referee of others.
 func (s *server) handleFreshness(mux *http.ServeMux) {
 	s.referee.Host = s.self()
-	mux.Handle("POST "+freshness.FoundingPath, endpoint(s.referee.Founding))
+	mux.Handle("POST "+freshness.FoundingPath, endpoint(func(_ context.Context, asker freshness.Seat) (freshness.Founding, error) {
+		return s.referee.Founding(asker, s.mayHaveMet(asker.Host))
+	}))
 	mux.Handle("POST "+freshness.KeepPath, s.keepPositions())
 	mux.Handle("POST "+freshness.PositionPath, endpoint(s.referee.Position))
+}
+
+// mayHaveMet reports false only if the host's nodes have confirmed nothing after a link from another. Hosts that keep nothing name no lives.
+func (s *server) mayHaveMet(other int) bool {
+	m := s.machine
+	return other < 0 || other >= len(m.Hosts) || !s.keepsAnything(m.NodesOn(s.config.Host)) || !s.keepsAnything(m.NodesOn(other)) || len(s.lives.Ended(other)) > 0
 }
 
 // keepPositions serves the streams of other hosts' positions. None outlives the server, or the secret that signed its request.
@@ -134,11 +142,11 @@ func (s *server) awaitReferees(ctx context.Context, ticket string) error {
 	return s.compareLog(ctx, false)
 }
 
-// compareLog returns once other hosts vouch for the log, or the operator does. Where a group has several nodes, a witness
-// is enough, since its peers refuse the links of a computer that the host has left.
+// compareLog returns once other hosts vouch for the log, or the operator does. Where a group has several nodes, it is for the
+// design to notice an empty disk, and a witness is enough to hand a log over.
 func (s *server) compareLog(ctx context.Context, packs bool) error {
 	isDoubted, err := s.self().IsDoubted()
-	if err != nil || !s.reliesOnDisk() || !isDoubted && s.config.Cluster.Replicas > 1 {
+	if err != nil || !s.reliesOnDisk() || !isDoubted && s.config.Cluster.Replicas > 1 && (packs || !s.machine.HasRun(s.config.Host)) {
 		return err
 	}
 	comparison, err := s.self().Compare(packs)
@@ -200,7 +208,7 @@ func (s *server) awaitAnswer(ctx context.Context, state admin.State, ask func() 
 // noteBoot follows the host's boot, before any step.
 func (s *server) noteBoot() error {
 	self := s.self()
-	if err := errors.Join(s.machine.EndFounding(self.ID), self.MakeHome(), s.lives.Begin(), self.EndDoubt()); err != nil {
+	if err := errors.Join(s.machine.EndFounding(self.ID), self.MakeHome(), s.lives.Begin(s.config.Net.Wake), self.EndDoubt()); err != nil {
 		return err
 	} else if err := errors.Join(s.machine.SpendConsents(self.ID), s.holdUntrusted(), s.openHearing()); err != nil {
 		return err

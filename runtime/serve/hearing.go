@@ -19,11 +19,18 @@ func (s *server) openHearing() error {
 	return s.hearing.Comparison.Forgo()
 }
 
+// isHeard reports whether the outputs of a flush may leave. A peer's life is stored first, since they may rest on what that has said.
+func (s *server) isHeard(position int64) bool {
+	return s.lives.IsStored() && s.hearing.Covers(position)
+}
+
 // whyUnheard is empty unless outputs have long waited for a referee. It lets them go once the operator consents.
 func (s *server) whyUnheard() string {
 	if s.host.UnheardFor() < hungAfter {
 		s.unheardAt = 0
 		return ""
+	} else if !s.lives.IsStored() {
+		return "it confirms nothing until it has stored on which computers its peers run; make room on its disk"
 	} else if s.unheardAt == 0 {
 		s.unheardAt = s.config.Net.Now()
 	}
@@ -32,5 +39,5 @@ func (s *server) whyUnheard() string {
 		s.hearing.Waive()
 		return ""
 	}
-	return "it confirms nothing until it reaches one of its referees; to accept that an old copy of its disk could count later, create the file " + file
+	return "it confirms nothing until it reaches more of its referees; to accept that an old copy of its disk could count later, create the file " + file
 }

@@ -3,10 +3,8 @@ package serve
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"instep/internal/engine/process/admin"
-	"instep/internal/engine/process/deploy"
 	"instep/runtime/declare"
 	"instep/runtime/node"
 	"instep/runtime/schema"
@@ -48,10 +46,13 @@ func (s *server) tellOldDisks() {
 	}
 }
 
-// hasNoOldDisks reports whether all the host's nodes may rely on a promise that no disk goes back.
-func (s *server) hasNoOldDisks() bool {
-	return s.machine.OldDisks == "0" &&
-		!slices.ContainsFunc(s.machine.NodesOn(s.config.Host), func(n deploy.Node) bool { return s.comparison.oldDisks(n, s.machine.OldDisks) > 0 })
+// oldDisks is the most old disks that any of the host's nodes must allow for, by the latest setting.
+func (s *server) oldDisks() (most int64) {
+	latest := s.machine.Current().OldDisks
+	for _, n := range s.machine.NodesOn(s.config.Host) {
+		most = max(most, s.comparison.oldDisks(n, latest))
+	}
+	return most
 }
 
 // order serves the tools' orders.
@@ -85,7 +86,6 @@ func (s *server) order(ctx context.Context, order admin.Order) (accepted bool, e
 		}
 	})
 	if err == nil && order.Op == declare.Trust {
-		s.waiveRegistering()
 		err = s.self().EndDistrust(order.Node)
 	}
 	return err == nil && o.book.Accepted(reply), err

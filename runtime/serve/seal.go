@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 
 // This file lets a seal stand in for the witness, in designs that arm that.
 
-// consentEvery is how often a host that has no links looks for an operator's consent.
-const consentEvery = 100 * time.Millisecond
+// pollEvery is how often a host that waits for referees looks whether it can go on.
+const pollEvery = 100 * time.Millisecond
 
 // openRegistry comes before the host answers anybody.
 func (s *server) openRegistry() error {
@@ -70,18 +69,18 @@ func (s *server) register(ctx context.Context) error {
 			s.config.Log.Warn("cannot tell the referees of this start", "reason", err)
 		}
 	})
-	isLossAccepted := s.config.Needs.Waived
-	s.untilClosed(func(ctx context.Context) {
-		for !s.registry.MayLink() {
-			if _, isGiven := s.consentToLink(); isGiven || isLossAccepted || s.hasNoOldDisks() {
-				s.waiveRegistering()
-			}
-			if machine.Sleep(ctx, consentEvery) != nil {
-				return
-			}
-		}
-	})
+	s.untilClosed(s.linkEarly)
 	return nil
+}
+
+// linkEarly lets the host link with fewer referees, once it can rely on a setting of old_disks that allows that.
+// A lower one takes effect at once, since no host is restarted while its groups are down.
+func (s *server) linkEarly(ctx context.Context) {
+	for !s.registry.MayLink() && machine.Sleep(ctx, pollEvery) == nil {
+		if oldDisks := s.oldDisks(); oldDisks < s.machine.MostOldDisks() {
+			_ = s.registry.Admit(ctx, int(oldDisks)) // Register meets the same error, and logs it
+		}
+	}
 }
 
 func (s *server) spendSeal(ctx context.Context) error {
@@ -96,7 +95,7 @@ func (s *server) spendSeal(ctx context.Context) error {
 		select {
 		case err := <-spent:
 			return err
-		case <-time.After(consentEvery):
+		case <-time.After(pollEvery):
 			return &freshness.Pending{For: "it stopped cleanly, and starts once it reaches more of " + s.registry.Missing()}
 		}
 	})
@@ -112,35 +111,12 @@ func (s *server) spendSeal(ctx context.Context) error {
 	return err
 }
 
-func (s *server) waiveRegistering() {
-	if s.registry == nil {
-		return
-	}
-	if err := s.registry.Waive(); err != nil {
-		s.config.Log.Warn("the host still has no links", "reason", err)
-	}
-}
-
-// isWaived reports false if the cluster promises that no disk goes back.
-func (s *server) isWaived() bool {
-	return s.registry != nil && s.machine.OldDisks != "0" && s.registry.HasWaiver()
-}
-
 // whyUnlinked is empty unless the host may not link yet.
 func (s *server) whyUnlinked() string {
 	if s.registry == nil || s.registry.MayLink() {
 		return ""
 	}
-	why := "it takes part once it reaches more of " + s.registry.Missing()
-	if s.registry.HasWaiver() {
-		return why
-	}
-	file, _ := s.consentToLink()
-	return fmt.Sprintf("%s; to accept that an old copy of its disk could count later, create the file %s", why, file)
-}
-
-func (s *server) consentToLink() (file string, isGiven bool) {
-	return s.machine.ConsentTo(s.config.Host, fmt.Sprint("unlinked", s.started))
+	return "it takes part once it reaches more of " + s.registry.Missing()
 }
 
 // leaveSeal follows a clean stop. A host that starts again by itself keeps its witness, and so needs none.

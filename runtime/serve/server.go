@@ -295,7 +295,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	s.comparison.ask()
 	s.config.MaxRun = maxRun
 	s.config.RealTime = true
-	s.config.IsHeard = s.hearing.Covers
+	s.config.IsHeard = s.isHeard
 	if s.keepsAnything(c.NodesOn(id)) {
 		s.config.Lives = s.lives
 	}

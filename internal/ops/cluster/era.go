@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep/internal/engine/process/admin"
 	"instep/runtime/declare"
 )
 
@@ -43,7 +44,10 @@ func (n Node) era() era {
 // keepsLineage reports whether all nodes of a group that answer run a design with a lineage.
 func keepsLineage(group []Node) bool { return !slices.ContainsFunc(group, lacksLineage) }
 
-func lacksLineage(n Node) bool { return n.Up() && n.Vars[declare.LineageVar] == nil }
+// lacksLineage reports false for a node that Status.unsealed takes to be up, since it has shown no variables yet.
+func lacksLineage(n Node) bool {
+	return n.Up() && n.Role != string(admin.Sealed) && n.Vars[declare.LineageVar] == nil
+}
 
 // requireOneRelease refuses a group in which one node has an incarnation, and another runs a design without a lineage.
 // An unfinished upgrade can leave it so. The first ignores the second, whatever their orders.

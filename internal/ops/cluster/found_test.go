@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -258,4 +259,47 @@ func TestAMachineWhoseFoundingAPowerCutHasEndedCanBeFoundedAgain(t *testing.T) {
 	if said := awaitMessage(t, f, 0, "msg=started"); !strings.Contains(said, "state=founded") || f.Found("m0") == nil {
 		t.Error("it was not founded just once:", said)
 	}
+}
+
+// Machine m0 is founded on the word of the others, which then reboot before their own first steps.
+func TestMachinesThatRebootInTheFoundingAreFoundedAgainUnlessTheyHaveTakenPart(t *testing.T) {
+	t.Parallel()
+	folders := planned(t, func(*deploy.Host) {})
+	for m, f := range folders[1:] {
+		// Each looks for m0 where nothing listens, and so stays in its founding.
+		blind := *f.Cluster
+		blind.Hosts = slices.Clone(f.Hosts)
+		blind.Hosts[0].Admin = fmt.Sprint("127.0.0.1:", porttest.Reserve(t))
+		noError(t, blind.Save())
+		supervise(f, fmt.Sprint("m", m+1), "--found")
+		awaitMessage(t, f, m+1, "msg=waiting")
+	}
+	supervise(folders[0], "m0", "--found")
+	awaitMessage(t, folders[0], 0, "state=founded")
+	early := t.TempDir()
+	for m, f := range folders[1:] {
+		cutPower(t, f, m+1)
+		noError(t, f.Save())
+	}
+	noError(t, exec.Command("cp", "-a", filepath.Join(folders[1].Dir, "run"), early).Run())
+	for m, f := range folders[1:] {
+		supervise(f, fmt.Sprint("m", m+1), "--found")
+	}
+	for m, f := range folders[1:] {
+		if said := awaitMessage(t, f, m+1, "msg=booted"); !strings.Contains(said, "state=founded") {
+			t.Fatal(said)
+		}
+	}
+
+	// Machine m1 goes back to its disk from then, and only m0 is there to know better.
+	eventually(t, "m0 had met m1", func() bool {
+		r := folders[0].Status(t.Context()).reports[0]
+		return r != nil && slices.Contains(r.Connected, 1)
+	})
+	f := folders[1]
+	cutPower(t, folders[2], 2)
+	cutPower(t, f, 1)
+	succeed(t, os.RemoveAll(f.DataDir(1)), os.RemoveAll(filepath.Join(f.Dir, "run")), os.Rename(filepath.Join(early, "run"), filepath.Join(f.Dir, "run")))
+	supervise(f, "m1", "--found")
+	awaitMessage(t, f, 1, "machine m0 has run before")
 }

@@ -51,7 +51,7 @@ func TestAGroupWhoseNodesAreAllHollowCanBeOpened(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 	defer cancel()
-	wrong := f.Trust(ctx, []int{first, second}, TrustOptions{})
+	wrong := f.Trust(ctx, []int{first, second})
 	trustOnly(t, f, []int{first, second}, second)
 	known.Issue(t, "a-hollow-node-blocks-an-election", wrong)
 }

@@ -70,7 +70,7 @@ func TestALoneReplicaThatHasGoneBackServesOnlyInANewIncarnation(t *testing.T) {
 			return n.Unsure && strings.Contains(n.Problem, "instep trust")
 		})
 	}
-	noError(t, f.Trust(t.Context(), []int{0}, TrustOptions{}))
+	noError(t, f.Trust(t.Context(), []int{0}))
 	must(f.Down(t.Context()))
 	must(Up(t.Context(), Options{Dir: f.Dir}))
 	expect(t, connectAlone(t, f), "exists k", "0")

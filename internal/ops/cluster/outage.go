@@ -87,12 +87,3 @@ func (s *Status) outlivedAdvice(n Node, groups []int) string {
 	}
 	return advice
 }
-
-// Caution is empty unless old copies of some hosts' disks could count.
-func (s *Status) Caution() string {
-	if len(s.Waived) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("too few peers know that these hosts have started: %s; snapshots of their disks could undo the writes from now on, "+
-		"so start the absent hosts, and restore no snapshot until they have met these", someOf(s.Waived))
-}

@@ -98,17 +98,36 @@ func (f *Folder) lastCopy(host int, hasReclaimed bool) string {
 
 // CopiesLeftOut has a line for each removed machine's copy that a Trust of some nodes would do without.
 func (f *Folder) CopiesLeftOut(ctx context.Context, named []int) (lines []string) {
-	isNamed := func(n deploy.Node) bool { return slices.Contains(named, n.ID) }
 	for _, host := range f.Pending() {
-		nodes := slices.DeleteFunc(f.NodesOn(host), func(n deploy.Node) bool { return !f.isRebuilt(n.ID) || !slices.ContainsFunc(f.Group(n.Group), isNamed) })
+		nodes := f.rebuiltBeside(host, named)
 		hasReclaimed := len(nodes) > 0 && handover.HasReclaimed(ctx, f.admin, host)
 		for _, n := range nodes {
-			if !hasReclaimed || !isNamed(n) {
+			if !hasReclaimed || !slices.Contains(named, n.ID) {
 				lines = append(lines, fmt.Sprintf("group %d: %s", n.Group, f.lastCopy(host, hasReclaimed)))
 			}
 		}
 	}
 	return lines
+}
+
+// rebuiltBeside gives those of a host's nodes that are being rebuilt, and share a group with a named one.
+func (f *Folder) rebuiltBeside(host int, named []int) []deploy.Node {
+	isNamed := func(n deploy.Node) bool { return slices.Contains(named, n.ID) }
+	return slices.DeleteFunc(f.NodesOn(host), func(n deploy.Node) bool { return !f.isRebuilt(n.ID) || !slices.ContainsFunc(f.Group(n.Group), isNamed) })
+}
+
+// requireReclaimed refuses to trust some nodes while a removed machine offers a copy of their group's data that has not been fetched.
+func (f *Folder) requireReclaimed(ctx context.Context, named []int) error {
+	for _, host := range f.Pending() {
+		if len(f.rebuiltBeside(host, named)) == 0 || handover.HasReclaimed(ctx, f.admin, host) {
+			continue
+		}
+		f.spread(ctx) // the parent sets the copy aside when it hears of the move
+		if f.awaitKept(ctx, f.Hosts[host]) == nil {
+			return refuseTrust("%s\n    hint: to give that copy up, stop machine %s", f.lastCopy(host, false), f.Hosts[f.Hosts[host].Parent].Machine)
+		}
+	}
+	return ctx.Err()
 }
 
 // requireFullest refuses to trust a group without its fullest node, if one of them may run on a reclaimed copy.

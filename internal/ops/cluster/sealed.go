@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/freshness"
+	"instep/internal/engine/process/freshness/evidence"
 )
 
 // This file is what Trust does about hosts that wait to spend their seals. They must give those up, which cannot be undone.
@@ -29,9 +31,44 @@ func (s *Status) unsealed(sealed []int) *Status {
 	after.Nodes, after.reports = slices.Clone(s.Nodes), slices.Clone(s.reports)
 	for _, id := range sealed {
 		n := &after.Nodes[id]
-		n.up, n.Unsure, after.reports[n.Host] = true, true, new(admin.Report)
+		n.up, n.Unsure, after.reports[n.Host] = true, true, &admin.Report{Unlinked: string(admin.Sealed)}
 	}
 	return &after
+}
+
+// requireReferees refuses a group with a host whose start too few peers could hear of, in any of its groups. It would open no links,
+// since old copies of its disk and of one peer's could otherwise serve with the absent hosts, and undo what is confirmed from now on.
+func (f *Folder) requireReferees(s *Status, group []Node) error {
+	oldDisks, isSet := f.OldDisks.Value()
+	if !isSet {
+		oldDisks = f.MostOldDisks()
+	}
+	for _, n := range group {
+		if report := s.reports[n.Host]; report == nil || report.Unlinked == "" || !freshness.UsesSeals(f.Cluster) {
+			continue
+		}
+		for _, g := range f.GroupsOn(n.Host) {
+			peers := slices.DeleteFunc(slices.Clone(s.Group(g)), func(o Node) bool { return o.Host == n.Host || !o.answers() })
+			if lacking := evidence.ToLink(f.Replicas-1, int(oldDisks)) - len(peers); lacking > 0 {
+				return refuseTrust("too few hosts of group %d could hear that host %d has started, so old copies of their disks could undo later writes\n"+
+					"    hint: start %d more, on an empty disk or a replacement if need be%s", g, n.Host, lacking, f.fewerOldDisks(len(peers)))
+			}
+		}
+	}
+	return nil
+}
+
+// answers reports whether a node's host runs, and can be a referee.
+func (n Node) answers() bool { return n.Up() || n.Role == string(admin.Sealed) }
+
+// fewerOldDisks offers the highest setting with which a host links that has only some referees, if there is one.
+func (f *Folder) fewerOldDisks(referees int) string {
+	for count := int(f.MostOldDisks()) - 1; count > 0; count-- {
+		if evidence.ToLink(f.Replicas-1, count) <= referees {
+			return fmt.Sprintf("; or promise that no more than %d of a group's disks will ever be old at once, with \"instep set old_disks=%[1]d\"", count)
+		}
+	}
+	return ""
 }
 
 // forgoSeals has the hosts of some sealed nodes boot. Their nodes are then unsure.

@@ -42,8 +42,6 @@ type Status struct {
 	// Machines is empty for a cluster on one.
 	Machines []MachineState `json:"machines"`
 	Outages  []Outage       `json:"outages,omitempty"`
-	// Waived lists the hosts that Caution is about.
-	Waived []int `json:"waived,omitempty"`
 	// Recordings has those of the hosts that answered.
 	Recordings []Recording `json:"recordings"`
 	// Verdict is set by WithVerdict.
@@ -182,9 +180,6 @@ func (f *Folder) Status(ctx context.Context) *Status {
 			continue
 		}
 		s.Recordings = append(s.Recordings, Recording{host, report.Recorded, report.Checked})
-		if report.Waived {
-			s.Waived = append(s.Waived, host)
-		}
 		for _, r := range report.Nodes {
 			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
 				n := &s.Nodes[r.ID]

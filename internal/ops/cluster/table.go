@@ -75,9 +75,6 @@ func (s *Status) String() string {
 	for _, o := range outages {
 		fmt.Fprintf(&text, "\nto open %d of the groups: %s", len(o.Groups), o.Remedy)
 	}
-	if caution := s.Caution(); caution != "" {
-		text.WriteString("\ncaution: " + caution)
-	}
 	if s.Verdict != nil {
 		fmt.Fprintf(&text, "\n%s", s.Verdict)
 	}

@@ -16,16 +16,10 @@ import (
 // trustTimeout is how long the groups that have a sure majority again may take to serve.
 const trustTimeout = time.Minute
 
-// TrustOptions is what the operator has confirmed to Trust.
-type TrustOptions struct {
-	// AbsentStayOff says that the groups' absent nodes are off, and will start only on empty disks.
-	AbsentStayOff bool
-}
-
 // Trust tells unsure nodes of groups that do not serve that their disks are good enough, and waits for the groups
 // that can then serve. It orders a bare majority of a group into a new era, where no other node counts until it has caught up.
 // An election then needs the vote of each, so the leader has all that any of them holds. Package seatmodel has the model.
-func (f *Folder) Trust(ctx context.Context, nodes []int, o TrustOptions) error {
+func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 	unlock, err := f.lock()
 	if err != nil {
 		return err
@@ -34,17 +28,19 @@ func (f *Folder) Trust(ctx context.Context, nodes []int, o TrustOptions) error {
 	runs, err := readByGroup[lastRun](f, lastRunFile)
 	if err != nil {
 		return err
+	} else if err := f.requireReclaimed(ctx, nodes); err != nil {
+		return err
 	}
 	s := f.Status(ctx)
 	sealed := s.sealedBeside(nodes)
 	if len(sealed) > 0 {
-		if _, err := f.planTrust(s.unsealed(sealed), nodes, runs, TrustOptions{AbsentStayOff: true}); err != nil {
+		if _, err := f.planTrust(s.unsealed(sealed), nodes, runs); err != nil {
 			return err
 		} else if s, err = f.forgoSeals(ctx, sealed); err != nil {
 			return err
 		}
 	}
-	trusted, err := f.planTrust(s, nodes, runs, o)
+	trusted, err := f.planTrust(s, nodes, runs)
 	groups := slices.Sorted(maps.Keys(trusted))
 	var eras map[int]era
 	if err == nil {
@@ -75,7 +71,7 @@ func (f *Folder) Trust(ctx context.Context, nodes []int, o TrustOptions) error {
 }
 
 // planTrust gives, by group, the named nodes that are to get the order. It changes nothing.
-func (f *Folder) planTrust(s *Status, nodes []int, runs map[int]lastRun, o TrustOptions) (map[int][]Node, error) {
+func (f *Folder) planTrust(s *Status, nodes []int, runs map[int]lastRun) (map[int][]Node, error) {
 	nodes = f.leftToTrust(s, nodes, runs)
 	if err := s.requireUnsure(nodes); err != nil {
 		return nil, err
@@ -95,7 +91,9 @@ func (f *Folder) planTrust(s *Status, nodes []int, runs map[int]lastRun, o Trust
 				return nil, err
 			} else if err := f.requireFullest(group, chosen); err != nil {
 				return nil, err
-			} else if err := requireSafeReturn(group); err != nil && !o.AbsentStayOff {
+			} else if err := requireSafeReturn(group); err != nil {
+				return nil, err
+			} else if err := f.requireReferees(s, group); err != nil {
 				return nil, err
 			}
 			trusted[group[0].Group] = chosen
@@ -200,7 +198,7 @@ func requireSafeReturn(group []Node) error {
 		return nil
 	}
 	return refuseTrust("node %d is absent, and in this version of the design it could come back and overwrite the named nodes' writes\n"+
-		"    hint: start it; or see that it is off and starts only on an empty disk, and confirm that with --absent-stay-off", group[absent].ID)
+		"    hint: start it, on an empty disk if need be; if its machine is gone, replace that and start the new one", group[absent].ID)
 }
 
 // chooseTrusted gives those of a group's named nodes that are to get the order, the fullest first.

@@ -49,7 +49,7 @@ func TestTrustKeepsWhatANamedNodeHolds(t *testing.T) {
 	for _, n := range f.Nodes {
 		all = append(all, n.ID)
 	}
-	succeed(t, f.Trust(t.Context(), all, TrustOptions{}))
+	succeed(t, f.Trust(t.Context(), all))
 	if s := f.Status(t.Context()); s.Serving != groups {
 		t.Errorf("trust returned when %d groups served", s.Serving)
 	}
@@ -90,7 +90,7 @@ func TestTrustRefusesWhileOnlyItsPeersReachANode(t *testing.T) {
 		c.Hosts[2].Admin = fmt.Sprint("127.0.0.1:", porttest.Reserve(t))
 		return nil
 	}))
-	if err := f.Trust(t.Context(), []int{0, 1}, TrustOptions{}); err == nil {
+	if err := f.Trust(t.Context(), []int{0, 1}); err == nil {
 		expect(t, connect(t, f), "exists k", "1")
 		t.Fatal("trust went on")
 	} else if !strings.Contains(err.Error(), "node 2 is unreachable, but its host is connected") {
@@ -129,20 +129,22 @@ func releasedStore(t *testing.T, release string) string {
 	return filepath.Join(dir, "design")
 }
 
-func TestAReleasedStoreIsTrustedOnlyIfItsAbsentNodesStayOff(t *testing.T) {
+func TestAReleasedStoreIsTrustedOnlyWithAllItsNodes(t *testing.T) {
 	t.Parallel()
 	f := staleSureNode(t, releasedStore(t, "513a21a5"))
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	if err := f.Trust(ctx, []int{0, 1}, TrustOptions{}); err == nil || !strings.Contains(err.Error(), "--absent-stay-off") {
+	if err := f.Trust(ctx, []int{0, 1}); err == nil || !strings.Contains(err.Error(), "node 2 is absent") {
 		t.Fatalf("trust gave %v", err)
 	} else if sure := sureNodes(f.Status(t.Context()).Nodes); len(sure) > 0 {
 		t.Fatalf("the refusal left %+v", sure)
 	}
 	kill(t, f, 0) // that ends its drain
-	succeed(t, f.Start(0))
-	eventually(t, "it was back", func() bool { return f.Status(t.Context()).Nodes[0].Unsure })
-	succeed(t, f.Trust(t.Context(), []int{0, 1}, TrustOptions{AbsentStayOff: true}), os.RemoveAll(f.DataDir(2)), f.Start(2))
+	succeed(t, f.Start(0), os.RemoveAll(f.DataDir(2)), f.Start(2))
+	eventually(t, "all were unsure", func() bool {
+		return !slices.ContainsFunc(f.Status(t.Context()).Nodes, func(n Node) bool { return !n.Unsure })
+	})
+	succeed(t, f.Trust(t.Context(), []int{0, 1}))
 	awaitLevel(t, f)
 	expect(t, connect(t, f), "exists k", "1")
 }
@@ -151,7 +153,7 @@ func TestAReleasedStoreIsTrustedOnlyIfItsAbsentNodesStayOff(t *testing.T) {
 func returnDuringTrust(t *testing.T, design string) *Folder {
 	f := staleSureNode(t, design)
 	tool, trusted := must(Open(f.Dir)), make(chan error, 1)
-	go func() { trusted <- tool.Trust(t.Context(), []int{0, 1}, TrustOptions{}) }()
+	go func() { trusted <- tool.Trust(t.Context(), []int{0, 1}) }()
 	eventually(t, "the empty node was sure", func() bool { return f.Status(t.Context()).Nodes[1].Vars["sure"] == true })
 	// The second time, its disk is in the new era, and it has been killed.
 	for range 2 {
@@ -186,7 +188,7 @@ func TestTrustOpensAGroupWithASureNode(t *testing.T) {
 		s := f.Status(t.Context())
 		return s.Nodes[0].Unsure && len(sureNodes(s.Nodes)) == 1 && s.requireAbsent(s.Nodes) == nil
 	})
-	succeed(t, f.Trust(t.Context(), []int{0}, TrustOptions{}))
+	succeed(t, f.Trust(t.Context(), []int{0}))
 	expect(t, connect(t, f), "exists k", "1")
 }
 
@@ -243,7 +245,7 @@ func TestAReleasedStoresErasStayApartInTodays(t *testing.T) {
 		nodes := f.Status(t.Context()).Nodes
 		return nodes[1].Unsure && len(sureNodes(nodes)) == 1
 	})
-	succeed(t, f.Trust(t.Context(), []int{1}, TrustOptions{}))
+	succeed(t, f.Trust(t.Context(), []int{1}))
 	requireLeftOut(t, f)
 }
 
@@ -269,7 +271,7 @@ func TestANodeThatMissedTrustTakesTheNewHistory(t *testing.T) {
 				nodes := f.Status(t.Context()).Nodes
 				return nodes[1].Unsure && nodes[2].Unsure
 			})
-			succeed(t, f.Trust(t.Context(), []int{1, 2}, TrustOptions{}))
+			succeed(t, f.Trust(t.Context(), []int{1, 2}))
 			client = connect(t, f)
 			for i := range 30 {
 				expect(t, client, "incr after", fmt.Sprint(i+1))
@@ -300,12 +302,23 @@ func trustOnly(t *testing.T, f *Folder, running []int, emptied ...int) {
 		succeed(t, f.Start(id))
 		eventually(t, "it was unsure", func() bool { return f.Status(t.Context()).Nodes[id].Unsure })
 	}
-	succeed(t, f.Trust(t.Context(), running, consentFor(t, f)))
+	trustWithout(t, f, running)
 }
 
-// consentFor confirms no more than the cluster's store needs.
-func consentFor(t *testing.T, f *Folder) TrustOptions {
-	return TrustOptions{AbsentStayOff: !keepsLineage(f.Status(t.Context()).Nodes)}
+// trustWithout is Trust, but for a store without a lineage. To that it gives the orders that earlier tools gave while a node was absent.
+func trustWithout(t *testing.T, f *Folder, nodes []int) {
+	t.Helper()
+	s := f.Status(t.Context())
+	if keepsLineage(s.Nodes) {
+		succeed(t, f.Trust(t.Context(), nodes))
+		return
+	}
+	e := must(f.beginEras(s.Nodes, []int{0}))[0]
+	for _, id := range nodes {
+		succeed(t, f.orderTrust(t.Context(), id, e))
+	}
+	succeed(t, f.finishEra(0))
+	eventually(t, "the group served", func() bool { return f.Status(t.Context()).Serving == 1 })
 }
 
 // The second run knows nothing of the first, whose terms are higher, and a node that has those comes back.
@@ -334,7 +347,7 @@ func giveUpAHigherEra(t *testing.T, f *Folder) {
 		nodes := f.Status(t.Context()).Nodes
 		return nodes[1].Unsure && nodes[2].Unsure
 	})
-	succeed(t, f.Trust(t.Context(), []int{1, 2}, consentFor(t, f)))
+	trustWithout(t, f, []int{1, 2})
 	expect(t, connect(t, f), "set k acknowledged", "OK")
 }
 
@@ -378,7 +391,7 @@ func TestTrustDoesNotChooseBetweenUnrelatedHistories(t *testing.T) {
 		nodes := f.Status(t.Context()).Nodes
 		return nodes[0].Unsure && nodes[1].Unsure
 	})
-	if err := f.Trust(t.Context(), []int{0, 1}, TrustOptions{}); err == nil || !strings.Contains(err.Error(), "last run of trust began the history of node 1") {
+	if err := f.Trust(t.Context(), []int{0, 1}); err == nil || !strings.Contains(err.Error(), "last run of trust began the history of node 1") {
 		t.Fatalf("trust gave %v", err)
 	}
 	trustOnly(t, f, []int{0, 1}, 0)
@@ -434,11 +447,19 @@ func cutAllPower(t *testing.T, f *Folder) {
 	}
 }
 
+// stoppedFive is a store of five that allows for one old disk, so that three of its hosts can be trusted alone.
+func stoppedFive(t *testing.T) *Folder {
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 5})
+	must(f.Down(t.Context()))
+	f.OldDisks = "1"
+	succeed(t, f.Save())
+	return f
+}
+
 // Each of two runs ends after its first order. The group has been trusted before, and two of its nodes stay away.
 func TestATrustThatWasCutShortCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 5})
-	named := []int{0, 1, 2}
+	f, named := stoppedFive(t), []int{0, 1, 2}
 	trustOnly(t, f, named)
 	succeed(t, f.Start(3), f.Start(4))
 	expect(t, connect(t, f), "set k acknowledged", "OK")
@@ -453,7 +474,7 @@ func TestATrustThatWasCutShortCanBeRepeated(t *testing.T) {
 		succeed(t, f.orderTrust(t.Context(), id, eras[0]))
 		eventually(t, "it was sure", func() bool { return !f.Status(t.Context()).Nodes[id].Unsure })
 	}
-	succeed(t, f.Trust(t.Context(), named, TrustOptions{}))
+	succeed(t, f.Trust(t.Context(), named))
 	expect(t, connect(t, f), "get k", "acknowledged")
 	succeed(t, f.Start(3), f.Start(4))
 	awaitLevel(t, f)
@@ -477,13 +498,13 @@ func TestARepeatedTrustKeepsWhatASureNodeHeld(t *testing.T) {
 	eras := must(f.beginEras(f.Status(t.Context()).Nodes, []int{0}))
 	succeed(t, f.orderTrust(t.Context(), 0, eras[0]))
 	eventually(t, "the second was unsure", func() bool { return f.Status(t.Context()).Nodes[1].Unsure })
-	if err := f.Trust(t.Context(), []int{2, 3}, TrustOptions{}); err == nil {
+	if err := f.Trust(t.Context(), []int{2, 3}); err == nil {
 		expect(t, connect(t, f), "exists k", "1")
 		t.Fatal("trust went on")
 	} else if !strings.Contains(err.Error(), "name node 1 too") {
 		t.Fatalf("trust gave %v", err)
 	}
-	succeed(t, f.Trust(t.Context(), []int{1, 2}, TrustOptions{}))
+	succeed(t, f.Trust(t.Context(), []int{1, 2}))
 	expect(t, connect(t, f), "get k", "acknowledged")
 }
 
@@ -523,21 +544,21 @@ func TestAnUnfinishedRunIsOverOnceItsGroupHasServed(t *testing.T) {
 // The group has been trusted before. Node 3 has only heard of a run that is cut short, and node 4 stays away.
 func TestANodeThatHeardOfAnUnfinishedTrustFollowsTheNext(t *testing.T) {
 	t.Parallel()
-	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 5})
-	named := []int{0, 1, 2}
+	f, named := stoppedFive(t), []int{0, 1, 2}
 	trustOnly(t, f, named)
 	succeed(t, f.Start(3), f.Start(4))
 	expect(t, connect(t, f), "set k acknowledged", "OK")
 	awaitLevel(t, f)
 	cutAllPower(t, f)
-	succeed(t, f.AcceptLoss(3), f.Start(0), f.Start(3), f.Start(4)) // the last is only a referee, and gets no links
-	eventually(t, "it was unsure", func() bool { return f.Status(t.Context()).Nodes[0].Unsure })
+	succeed(t, f.Start(0), f.Start(3), f.Start(4))
+	eventually(t, "three were unsure, and had links", func() bool {
+		nodes := f.Status(t.Context()).Nodes
+		return !slices.ContainsFunc([]int{0, 3, 4}, func(id int) bool { return !nodes[id].Unsure || nodes[id].Problem != "" })
+	})
+	kill(t, f, 4) // it was only a referee, and is not to hear of the run
 	unfinished := must(f.beginEras(f.Status(t.Context()).Nodes, []int{0}))[0]
 	succeed(t, f.orderTrust(t.Context(), 0, unfinished))
 	eventually(t, "the other had heard", func() bool { return f.Status(t.Context()).Nodes[3].term >= unfinished.term })
-	if n := f.Status(t.Context()).Nodes[4]; n.term >= unfinished.term {
-		t.Fatalf("node 4 did not stay away: %+v", n)
-	}
 	trustOnly(t, f, named)
 	succeed(t, f.Start(3), f.Start(4))
 	awaitLevel(t, f)

@@ -221,14 +221,14 @@ func TestALiveMachineHandsOverBeforeItIsReplaced(t *testing.T) {
 func TestTrustOpensAGroupThatCannotGather(t *testing.T) {
 	f, _ := store(t, deploy.Plan{Replicas: 3})
 	expect(t, connect(t, f), "set k v", "OK")
-	if err := f.Trust(t.Context(), []int{1}, TrustOptions{}); err == nil {
+	if err := f.Trust(t.Context(), []int{1}); err == nil {
 		t.Error("a node of a serving group was trusted")
 	}
 	must(f.Down(t.Context()))
 	_ = os.RemoveAll(f.WitnessDir())
 	_, _ = f.Start(0), f.Start(1)
 	eventually(t, "two nodes were unsure", func() bool { s := f.Status(t.Context()); return s.Nodes[0].Unsure && s.Nodes[1].Unsure })
-	if err := f.Trust(t.Context(), []int{0, 1}, TrustOptions{}); err != nil {
+	if err := f.Trust(t.Context(), []int{0, 1}); err != nil {
 		t.Fatal(err)
 	}
 	eventually(t, "the group served", func() bool { return f.Status(t.Context()).Serving == 1 })

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"instep/gateway/jsonport"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
-	"instep/internal/selftest/known"
 )
 
 var namedFile = regexp.MustCompile(`the file (\S+\w)`)
@@ -76,13 +74,12 @@ func TestANodeOfTwoConfirmsOnlyWhatARefereeHasHeardOf(t *testing.T) {
 	defer func() { _ = client.Close() }()
 	replied := make(chan error, 1)
 	go func() { replied <- client.Call(1, new(string)) }()
-	eventually(t, "it replied, or waited", func() bool { return len(replied) > 0 || f.Status(t.Context()).Nodes[0].Role == "unvouched" })
-	var wrong error
+	purse{f, t, 0}.awaitConsentFile("confirms nothing")
 	if len(replied) > 0 {
-		noError(t, <-replied)
-		wrong = errors.New("it confirmed a payment that no other machine knows of")
+		t.Fatal("it has replied", <-replied)
 	}
-	known.Issue(t, "an-old-disk-loses-all-of-a-partition-unnoticed", wrong)
+	supervise(machines[1], "m1")
+	noError(t, <-replied)
 }
 
 func TestNoHostWaitsForARefereeIfNoDiskGoesBack(t *testing.T) {
@@ -136,7 +133,7 @@ func threeSealed(t *testing.T, oldDisks deploy.Count) *Folder {
 func TestNeitherARefusedTrustNorAFlappingHostCostsTheSeals(t *testing.T) {
 	f := threeSealed(t, "")
 	eventually(t, "three were sealed", func() bool { return len(f.Status(t.Context()).sealedBeside([]int{0})) == 3 })
-	if err := f.Trust(t.Context(), []int{0}, TrustOptions{}); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+	if err := f.Trust(t.Context(), []int{0}); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
 		t.Fatalf("trust gave %v", err)
 	} else if n := f.Status(t.Context()).Nodes[0]; n.Up() {
 		t.Fatalf("the node is %s, and not %s", n.Role, admin.Sealed)
@@ -151,6 +148,53 @@ func TestNeitherARefusedTrustNorAFlappingHostCostsTheSeals(t *testing.T) {
 
 func TestAMajorityThatStoppedCleanlyServesIfNoDiskGoesBack(t *testing.T) {
 	f := threeSealed(t, "0")
+	eventually(t, "three served", func() bool { return f.Status(t.Context()).Serving == 1 })
+	expect(t, connect(t, f), "get k", "acknowledged")
+}
+
+// The second computer confirms with the referee that the first does not reach.
+func TestAFormerComputerIsNotClearedByARefereeThatMissedTheWrites(t *testing.T) {
+	t.Parallel()
+	f, machines := onMachines(t, purseDesign(t, ""), 3, 3, func(*Folder) {})
+	p, first, memory, disk := purse{f, t, 0}, machines[0], map[string][]byte{}, t.TempDir()
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	must(first.Down(t.Context()))
+	for _, name := range must(filepath.Glob(first.Witness(0) + "*")) {
+		memory[name] = must(os.ReadFile(name))
+	}
+	noError(t, os.CopyFS(disk, os.DirFS(first.DataDir(0))))
+	cutPower(t, first, 0)
+
+	// It has the answer of m2 before that stops, and boots once m1 is back.
+	must(machines[1].Down(t.Context()))
+	supervise(first, "m0")
+	p.awaitUnvouched("its log with m1;")
+	must(machines[2].Down(t.Context()))
+	supervise(machines[1], "m1")
+	p.awaitUp()
+	p.pay(1, "<<2, {0, 1}, FALSE, 2>>")
+	cutPower(t, first, 0)
+	must(machines[1].Down(t.Context()))
+
+	succeed(t, os.RemoveAll(first.DataDir(0)), os.CopyFS(first.DataDir(0), os.DirFS(disk)), os.Remove(first.Receipt(0)))
+	for name, content := range memory {
+		noError(t, os.WriteFile(name, content, 0o600))
+	}
+	supervise(machines[2], "m2")
+	supervise(first, "m0")
+	p.awaitUnvouched("its log with more of m1;")
+	supervise(machines[1], "m1")
+	p.awaitUnvouched("its disk has gone back")
+}
+
+func TestThreeOfFiveThatStoppedCleanlyServeOnceOneOldDiskIsTheMost(t *testing.T) {
+	t.Parallel()
+	f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 5})
+	expect(t, connect(t, f), "set k acknowledged", "OK")
+	awaitLevel(t, f)
+	must(f.Down(t.Context()))
+	f.OldDisks = "1"
+	succeed(t, f.Save(), f.Start(0), f.Start(1), f.Start(2))
 	eventually(t, "three served", func() bool { return f.Status(t.Context()).Serving == 1 })
 	expect(t, connect(t, f), "get k", "acknowledged")
 }

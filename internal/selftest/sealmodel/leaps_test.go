@@ -24,9 +24,13 @@ func (w *world) leap(r *rand.Rand) {
 		if n == 0 && w.old&1 == 0 && r.IntN(4) > 0 {
 			missed = 1
 		}
+		alsoMissed := n
+		if w.isImpatient && r.IntN(2) == 0 {
+			alsoMissed = r.IntN(nodes)
+		}
 		for range 2 {
 			for referee := range nodes {
-				if referee != missed && (!isSlow || referee == 1 || w.old>>referee&1 != 0) {
+				if referee != missed && referee != alsoMissed && (!isSlow || referee == 1 || w.old>>referee&1 != 0) {
 					w.ask(n, referee)
 				}
 			}

@@ -24,6 +24,7 @@ const (
 	oneRound           // answers from different moments are added up
 	noMerge            // a host whose seal counts takes over no starts from its referees
 	unflushed          // a host that waits keeps the starts that it hears of only in memory
+	waived             // an operator lets a host link with two referees, however many disks may go back
 	smallerQuorum      // one unsure node fewer makes a quorum
 	blanksAreFree      // a quorum may have one more blank node
 )
@@ -46,13 +47,14 @@ type node struct {
 }
 
 type world struct {
-	flaw     flaw
-	oldDisks int
-	node     [nodes]node
-	host     [nodes]host
-	entries  []entry
-	boots    int
-	drawn    int
+	flaw        flaw
+	oldDisks    int
+	isImpatient bool // see linkEarly
+	node        [nodes]node
+	host        [nodes]host
+	entries     []entry
+	boots       int
+	drawn       int
 	// The nodes that have gone back, or been wiped, and have not been sure since.
 	old, wiped uint8
 	counted    int  // seals

@@ -1,5 +1,7 @@
 package sealmodel
 
+import "instep/internal/engine/process/freshness/evidence"
+
 const (
 	linked  = iota // the host runs, and takes part
 	held           // it runs, and has no links until its start is registered
@@ -56,7 +58,7 @@ func (w *world) copyDisk(n int) {
 
 func (w *world) stop(n int, isClean bool) {
 	h := &w.host[n]
-	if isClean && h.phase == linked {
+	if isClean && h.phase == linked && h.isRegistered {
 		h.seal, h.isRegistered = seal{true, w.node[n].sure, h.starts[n], h.peers, h.register, h.linkings}, false
 	}
 	h.phase, w.node[n].role = stopped, follower
@@ -80,9 +82,9 @@ func (w *world) goBack(n int, d disk) {
 	}
 }
 
-func (w *world) link(n int) {
+func (w *world) link(n int, isRegistered bool) {
 	h := &w.host[n]
-	h.phase, h.seal, h.hasMemory, h.isRegistered = linked, seal{}, true, true
+	h.phase, h.seal, h.hasMemory, h.isRegistered = linked, seal{}, true, isRegistered
 	h.linkings++
 }
 
@@ -103,7 +105,7 @@ func (w *world) start(n int) {
 		h.register, h.hasMemory, h.isRegistered = register{id: w.draw()}, true, w.flaw == unsealed
 	}
 	if h.isRegistered {
-		w.link(n)
+		w.link(n, true)
 		return
 	}
 	h.startID = max(h.startID<<1, 1)
@@ -118,7 +120,7 @@ func (w *world) ask(n, referee int) {
 	if n == referee || r.phase == stopped {
 		return
 	}
-	if h.phase != linked {
+	if h.phase != linked || !h.isRegistered {
 		r.starts[n] |= h.startID
 	}
 	r.peers[n], h.peers[referee] = h.id, r.id
@@ -131,15 +133,16 @@ func (w *world) ask(n, referee int) {
 
 func (w *world) endRound(n int) {
 	h := &w.host[n]
-	steady, vouching, heard := 0, 0, h.starts
+	said, vouching, heard := map[int]evidence.Ballot{}, 0, h.starts
 	for referee := range h.round {
 		e := &h.round[referee]
 		if e.process == 0 {
 			continue
 		}
 		if e.process == h.answered[referee].process || w.flaw == oneRound {
-			steady++
-			if (e.id == h.seal.referees[referee] || w.flaw == anyRegister) && e.starts[n]&^(h.seal.earlier|h.startID) == 0 {
+			refutes := e.starts[n]&^(h.seal.earlier|h.startID) != 0
+			said[referee] = evidence.Ballot{Vouches: !refutes && (e.id == h.seal.referees[referee] || w.flaw == anyRegister), Refutes: refutes}
+			if said[referee].Vouches {
 				vouching++
 			}
 			for k := range heard {
@@ -148,17 +151,19 @@ func (w *world) endRound(n int) {
 		}
 		h.answered[referee].process, e.process = e.process, 0
 	}
-	quorum := 3
+	e := evidence.Seal{Groups: []int{0}, Panels: [][]int{refereesOf[n]}, Said: said}
+	isQuorum, counts := e.IsQuorum(), e.Verdict() == evidence.Intact
 	if w.flaw == twoReferees {
-		quorum = 2
+		isQuorum, counts = len(said) >= 2, vouching >= 2
 	}
-	if steady < quorum {
+	if !isQuorum {
+		w.linkEarly(n, len(said))
 		return
 	}
 	if h.phase == waiting && w.flaw != noMerge {
 		h.starts = heard
 	}
-	if h.phase == waiting && vouching >= quorum {
+	if h.phase == waiting && counts {
 		w.counted++
 		w.stale = w.stale || h.seal.linkings != h.linkings
 		if h.seal.sure {
@@ -167,5 +172,19 @@ func (w *world) endRound(n int) {
 	} else if h.phase == waiting && w.flaw != sameRegister {
 		h.id = w.draw()
 	}
-	w.link(n)
+	w.link(n, true)
+}
+
+var refereesOf = [nodes][]int{{1, 2, 3, 4}, {0, 2, 3, 4}, {0, 1, 3, 4}, {0, 1, 2, 4}, {0, 1, 2, 3}}
+
+// linkEarly follows a round that was too small to register a start. A host that waits gives its seal up, as for a trust.
+// One that has booted takes part if the number of old disks allows it.
+func (w *world) linkEarly(n, told int) {
+	switch h := &w.host[n]; {
+	case !w.isImpatient || told < 2:
+	case h.phase == waiting:
+		h.phase, h.seal, h.hasMemory, h.id = held, seal{}, true, w.draw()
+	case told >= evidence.ToLink(nodes-1, w.oldDisks) || w.flaw == waived:
+		w.link(n, false)
+	}
 }

@@ -41,6 +41,7 @@ type walker struct {
 // walk gives the invariant that a seed's walk breaks, if any. Even seeds leap.
 func (w *world) walk(seed int64) string {
 	r := rand.New(rand.NewPCG(uint64(seed), 0))
+	w.isImpatient = seed%4 >= 2 && (w.flaw == none || w.flaw == waived)
 	if seed%2 == 0 {
 		w.leap(r)
 		return w.brokenSeal()
@@ -205,11 +206,12 @@ func TestEachWeakerRuleFails(t *testing.T) {
 		"byWitness":      {byWitness, 2, 1000000},
 		"unsealed":       {unsealed, 2, 999948},
 		"startOnDisk":    {startOnDisk, 2, 1000000},
-		"anyRegister":    {anyRegister, 2, 999954},
+		"anyRegister":    {anyRegister, 2, 2998},
 		"sameRegister":   {sameRegister, 2, 900760},
 		"oneRound":       {oneRound, 2, 398200},
 		"noMerge":        {noMerge, 2, 993374},
 		"unflushed":      {unflushed, 2, 999120},
+		"waived":         {waived, 2, 34662},
 		"smallerQuorum2": {smallerQuorum, 2, 998941},
 		"smallerQuorum1": {smallerQuorum, 1, 999949},
 		"blanksAreFree1": {blanksAreFree, 1, 938829},

@@ -88,8 +88,6 @@ type Report struct {
 	Problem string `json:"problem,omitempty"`
 	// Unlinked is why the host, though it runs steps, may not talk to its peers yet.
 	Unlinked string `json:"unlinked,omitempty"`
-	// Waived says that an operator has let it take part, and too few peers know of its start yet to keep an old seal from counting.
-	Waived bool `json:"waived,omitempty"`
 	// Life names the host's time on this computer. Outlived has the last one of each peer's that it has refused, for having had a successor.
 	Life     string         `json:"life,omitempty"`
 	Outlived map[int]string `json:"outlived,omitempty"`

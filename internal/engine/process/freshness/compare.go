@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/freshness/evidence"
 )
 
 const (
@@ -29,7 +30,7 @@ type Comparison struct {
 	Lacks *record.Receipt
 
 	question Question
-	evidence
+	evidence evidence.Log
 	hasAsked bool
 	forgone  []string
 
@@ -42,31 +43,39 @@ type Comparison struct {
 func (h Host) Compare(packs bool) (*Comparison, error) {
 	c := &Comparison{Host: h, answers: map[int]Position{}, found: map[record.Receipt]bool{}}
 	c.question = Question{Seat: h.seat(), Nodes: nodesOn(h.Machine.Cluster, h.ID), Packs: packs}
-	c.panels = panels(h.Machine.Cluster, h.ID)
+	c.evidence.Panels = panels(h.Machine.Cluster, h.ID)
 	isDoubted, err := h.IsDoubted()
 	if err != nil {
 		return nil, err
 	}
-	c.hasWitness = !isDoubted
-	c.needsNobody = h.noDiskGoesBack() || c.hasWitness && !h.awaitsHearing()
-	if isDoubted && hasChanged(h.Machine.Cluster) {
-		c.others = slices.DeleteFunc(h.Machine.HostIDs(), func(id int) bool {
-			other := h.Machine.Hosts[id]
-			return other.Machine == h.Machine.Hosts[h.ID].Machine || other.Embedded || slices.Contains(slices.Concat(c.panels...), id)
-		})
+	c.evidence.HasWitness = !isDoubted && h.Machine.HasRun(h.ID)
+	c.evidence.NeedsNobody = !h.awaitsHearing()
+	if !c.evidence.HasWitness {
+		c.beNoted()
 	}
-	if own, _ := h.receipt(); own != nil && c.hasWitness && h.Machine.HasRun(h.ID) {
+	if own, _ := h.receipt(); own != nil && c.evidence.HasWitness {
 		c.found[*own] = true // recovery looks for it, and reports that error
 	}
 	_, missing := os.Stat(h.withData(heardNote))
 	forgone, err := readIfAny(h.withData(forgoneNote))
-	c.wasHeard, c.forgone = missing == nil, strings.Fields(string(forgone))
+	c.evidence.WasHeard, c.forgone = missing == nil, strings.Fields(string(forgone))
 	return c, err
+}
+
+// beNoted begins the questions anew, as those of a start that may be on another computer than the last.
+func (c *Comparison) beNoted() {
+	c.evidence.IsNoted, c.question.Note = true, true
+	clear(c.answers)
+	if m := c.Machine; hasChanged(m.Cluster) {
+		c.evidence.Others = slices.DeleteFunc(m.HostIDs(), func(id int) bool {
+			return m.Hosts[id].Machine == m.Hosts[c.ID].Machine || m.Hosts[id].Embedded || slices.Contains(c.referees(), id)
+		})
+	}
 }
 
 // Ask asks those that have not answered yet. The error is Pending until enough have, and for good if the log Lacks something.
 func (c *Comparison) Ask(ctx context.Context) error {
-	if !c.hasAsked && (c.hasWitness || c.needsNobody) {
+	if !c.hasAsked && (c.evidence.HasWitness || c.evidence.NeedsNobody) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, glance)
 		defer cancel()
@@ -76,11 +85,11 @@ func (c *Comparison) Ask(ctx context.Context) error {
 	maps.DeleteFunc(c.answers, func(id int, p Position) bool { // it may have booted since, or have another cluster file
 		return c.Lacks == nil && slices.Contains(referees, id) && (!p.Booted || p.Unfit != "")
 	})
-	silent, err := gather(ctx, c.Host, slices.Concat(referees, c.others), PositionPath, c.question, c.answers)
+	silent, err := gather(ctx, c.Host, slices.Concat(referees, c.evidence.Others), PositionPath, c.question, c.answers)
 	if err != nil {
 		return err
 	}
-	c.said = map[int]testimony{}
+	c.evidence.Said = map[int]evidence.Testimony{}
 	var knownTo string
 	for _, id := range slices.Sorted(maps.Keys(c.answers)) {
 		p := c.answers[id]
@@ -93,17 +102,20 @@ func (c *Comparison) Ask(ctx context.Context) error {
 		} else if !has && (c.Lacks == nil || c.Lacks == p.Flushed) {
 			c.Lacks, knownTo = p.Flushed, c.Machine.Hosts[id].Machine
 		}
-		c.said[id] = testimony{knows: p.Flushed != nil, refutes: !has, booted: p.Booted}
+		c.evidence.Said[id] = evidence.Testimony{Knows: p.Flushed != nil, Refutes: !has, Booted: p.Booted, Contests: p.Contested}
 	}
-	switch v := c.verdict(); {
-	case v == intact:
+	switch v := c.evidence.Verdict(); {
+	case v == evidence.Intact:
 		return nil
-	case v == lost:
+	case v == evidence.Lost:
 		return &Pending{For: goneBack(knownTo)}
+	case c.evidence.MustBeNoted():
+		c.beNoted()
+		return c.Ask(ctx)
 	case len(silent) == 0:
 		return &Pending{For: "it has no witness of its disk, and no host is left that knows how far it had flushed"}
-	case c.hasWitness:
-		return c.pendingOn(silent, "it starts once it has compared its log with one of %s")
+	case c.evidence.HasWitness:
+		return c.pendingOn(silent, "it starts once it has compared its log with more of %s")
 	}
 	return c.pendingOn(silent, "it has no witness of its disk, and starts once it has compared its log with %s")
 }

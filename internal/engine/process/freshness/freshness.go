@@ -12,7 +12,7 @@
 //
 // A host's referees are hosts on other machines, so a cluster on one machine has none but for seals. They answer as soon as their
 // processes run, before they are cleared themselves, so hosts that start together do not deadlock. No rule reads a clock.
-// The file verdict.go weighs their answers.
+// Package evidence weighs their answers.
 package freshness
 
 import (

@@ -1,12 +1,14 @@
 package freshness
 
 import (
-	"slices"
+	"maps"
 	"sync"
+
+	"instep/internal/engine/process/freshness/evidence"
 )
 
-// Hearing is how far a host's referees know its log. A node that is its whole group leaves no other trace of what it confirms,
-// so its outputs wait until one of them has heard of their flush. Any goroutine may use a Hearing, once its fields are set.
+// Hearing is how far a host's referees know its log. A node that cannot tell an old disk by itself may leave no other trace of what it
+// confirms, so its outputs wait until enough of them have stored the position of their flush. Any goroutine may use a Hearing, once its fields are set.
 type Hearing struct {
 	// Wake is called when Covers may have another answer.
 	Wake func()
@@ -17,22 +19,19 @@ type Hearing struct {
 	noted sync.Once
 
 	mu                  sync.Mutex
-	position            int64
+	panels              [][]int
+	heard               map[int]int64 // by referee
+	position            int64         // that enough of them have
 	isAwaited, isWaived bool
 }
 
-// awaitsHearing reports false for hosts that come and go as their programs please, and for their neighbours.
-func (h Host) awaitsHearing() bool {
-	referees := h.referees()
-	isEmbedded := func(id int) bool { return h.Machine.Hosts[id].Embedded }
-	return h.Machine.Replicas == 1 && len(referees) > 0 && !h.noDiskGoesBack() && !slices.ContainsFunc(append(referees, h.ID), isEmbedded)
-}
+func (h Host) awaitsHearing() bool { return h.HasReferees() && !h.noDiskGoesBack() }
 
 // Follow must come before each Tell, with the same Host.
 func (h *Hearing) Follow(host Host) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.isAwaited = host.awaitsHearing()
+	h.isAwaited, h.panels, h.heard = host.awaitsHearing(), panels(host.Machine.Cluster, host.ID), map[int]int64{}
 }
 
 // Covers reports whether the outputs of a flush up to some position may leave.
@@ -42,18 +41,25 @@ func (h *Hearing) Covers(position int64) bool {
 	return !h.isAwaited || h.isWaived || position <= h.position
 }
 
-// Waive lets outputs leave unheard, until a referee answers again.
+// Waive lets outputs leave unheard, until enough referees answer again.
 func (h *Hearing) Waive() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.isWaived = true
 }
 
-func (h *Hearing) note(position int64) {
+func (h *Hearing) note(referee int, position int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.isAwaited && position > h.position {
-		h.Wake()
+	h.heard[referee] = position
+	for _, reached := range h.heard {
+		there := maps.Clone(h.heard)
+		maps.DeleteFunc(there, func(_ int, heard int64) bool { return heard < reached })
+		if reached <= h.position || !evidence.IsHeard(h.panels, there) {
+			continue
+		}
+		if h.position, h.isWaived = reached, false; h.isAwaited {
+			h.Wake()
+		}
 	}
-	h.position, h.isWaived = max(h.position, position), false
 }

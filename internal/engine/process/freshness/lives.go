@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"instep/internal/engine/process/deploy"
@@ -71,7 +72,11 @@ type Lives struct {
 	spare      *spare
 	isUnstored bool // the last flush failed in the spare too
 
+	// learned counts the changes to ended, and stored is how many of them the disk has.
+	learned, stored atomic.Int64
+
 	mu    sync.Mutex
+	wake  func()                  // nil before Begin
 	ended map[int]map[string]bool // by peer and life; an inner map never changes
 }
 
@@ -88,6 +93,7 @@ func (h Host) Lives(log *slog.Logger) (*Lives, error) {
 			return nil, err
 		}
 		if l.load(name, content) && name == h.inMemory(".met") {
+			l.learned.Add(1)
 			signal(l.changed)
 		}
 	}
@@ -108,14 +114,20 @@ func (l *Lives) load(name string, content []byte) (isNews bool) {
 	return isNews
 }
 
-// Begin must follow MakeHome, and come before Own.
-func (l *Lives) Begin() (err error) {
+// Begin must follow MakeHome, and come before Own. From then on, wake is called when IsStored may have become true.
+func (l *Lives) Begin(wake func()) (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wake = wake
 	l.own, err = readLives(l.host.inMemory(".lives"))
 	return err
 }
 
 // Own gives the host's last lives, ending with this one.
 func (l *Lives) Own() []string { return l.own }
+
+// IsStored reports whether a power cut would leave all that the host has learned.
+func (l *Lives) IsStored() bool { return l.stored.Load() >= l.learned.Load() }
 
 // Ended has each life of a peer that the host has heard of, and whether that has had a successor. The caller must not change it.
 func (l *Lives) Ended(peer int) map[string]bool {
@@ -129,6 +141,7 @@ func (l *Lives) Learn(peer int, ended map[string]bool) bool {
 	if !l.merge(peer, ended) {
 		return false
 	}
+	l.learned.Add(1)
 	if err := deploy.WriteFile(l.host.inMemory(".met"), l.text(), 0o600); err != nil {
 		l.log.Warn("cannot remember a peer's life", "peer", peer, "reason", err) // as when a logout has taken the witnesses
 	}
@@ -175,17 +188,31 @@ func (l *Lives) room() int {
 func (l *Lives) flush() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	learned := l.learned.Load()
 	err := deploy.WriteFile(l.host.onDisk(".met"), l.text(), 0o600)
+	if err == nil {
+		l.noteStored(learned)
+	}
 	unreserved := l.spare.reserve(l.room())
 	var unstored error
 	if err != nil {
 		unstored = l.spare.write(l.text())
 	}
-	if unstored != nil && !l.isUnstored {
-		l.log.Warn("cannot store its peers' lives, so a power cut would make it forget on which computers they run", "reason", unstored)
+	if unstored == nil {
+		l.noteStored(learned)
+	} else if !l.isUnstored {
+		l.log.Warn("cannot store on which computers its peers run", "reason", unstored)
 	}
 	l.isUnstored = unstored != nil
 	return errors.Join(err, unreserved)
+}
+
+func (l *Lives) noteStored(learned int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stored.Swap(learned) < learned && l.wake != nil {
+		l.wake()
+	}
 }
 
 // KeepFlushed writes what is learned to the disk, so that no handshake waits for that, until ctx ends. It tries again while the disk is full.

@@ -16,11 +16,10 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
-	"instep/internal/engine/process/machine"
 )
 
-// A host tells its referees how far it has flushed its log, and they keep that. Replies wait for that only as Hearing says.
-// Otherwise the referees are behind by up to tellEvery and a round trip, and after a power cut of their own by up to flushEvery more.
+// A host tells its referees how far it has flushed its log, and they flush that before they answer. Replies wait for it as Hearing says.
+// A host that need not wait tells them once in tellEvery. What fails for lack of room is tried again after flushEvery.
 const (
 	tellEvery  = 100 * time.Millisecond
 	flushEvery = time.Second
@@ -36,12 +35,17 @@ const (
 // reportSize is within one sector, so a power cut leaves one report or the next.
 const reportSize = 128
 
+// contestedAt is a byte of a report's padding. It is set in the stored one for Position.Contested, so the next report clears it.
+const contestedAt = reportSize - 1
+
 // Question asks what is known of a host's log.
 type Question struct {
 	Seat
 	// Nodes is those that it is about to run or, if it Packs, to hand over. Release 0.5.0 names none, and does not read Position.Unfit.
 	Nodes []int `json:"nodes,omitempty"`
 	Packs bool  `json:"packs,omitempty"`
+	// Note has the referee note this start, which may be on another computer than that of the last report.
+	Note bool `json:"note,omitempty"`
 }
 
 // Position is a referee's answer about a host.
@@ -50,6 +54,8 @@ type Position struct {
 	Flushed *record.Receipt `json:"flushed"`
 	// Booted says that the referee's own disk has been accepted.
 	Booted bool `json:"booted"`
+	// Contested says that it has noted a start since the last report.
+	Contested bool `json:"contested,omitempty"`
 	// Unfit says why the answer can refute a log, but not vouch for it, or is empty.
 	Unfit string `json:"unfit,omitempty"`
 }
@@ -69,7 +75,7 @@ func (r *Referee) file(of Seat) string {
 }
 
 // Keep stores each report of a stream in the place of the last, until the stream fails, the host
-// opens another, or isAllowed reports false. All that it has stored is durable when it returns.
+// opens another, or isAllowed reports false. It answers a report once that is durable.
 func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) error {
 	f, err := os.OpenFile(r.file(of), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
@@ -82,10 +88,8 @@ func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) err
 	r.latest[of] = stream
 	r.mu.Unlock()
 
-	ctx, end := context.WithCancel(context.Background())
-	written, flushed := make(chan struct{}, 1), make(chan error)
-	go func() { flushed <- keepFlushed(ctx, f, written) }()
-	for report := make([]byte, reportSize); ; {
+	err = deploy.SyncDir(filepath.Dir(f.Name()))
+	for report := make([]byte, reportSize); err == nil; {
 		if _, broken := io.ReadFull(stream, report); broken != nil || !isAllowed() {
 			break
 		}
@@ -97,28 +101,24 @@ func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) err
 		r.mu.Unlock()
 		if !isLatest || err != nil {
 			break
+		} else if err = f.Sync(); err == nil {
+			_, _ = stream.Write(report[:1]) // the next read fails too
 		}
-		signal(written)
-		_, _ = stream.Write(report[:1]) // the next read fails too
 	}
 	if errors.Is(err, syscall.EIO) {
 		_ = os.Remove(f.Name()) // its sector cannot be read, so the next stream makes another file
 	}
-	end()
-	close(written)
-	return errors.Join(err, <-flushed, f.Close())
+	return errors.Join(err, f.Close())
 }
 
-// keepFlushed flushes a file after each write, and rests between two flushes until ctx ends.
-func keepFlushed(ctx context.Context, f *os.File, written <-chan struct{}) error {
-	err := deploy.SyncDir(filepath.Dir(f.Name()))
-	for range written {
-		if failed := f.Sync(); failed != nil {
-			err = failed
-		}
-		_ = machine.Sleep(ctx, flushEvery) // the channel is closed then
+// contest notes, durably and in place, a start of a host.
+func (r *Referee) contest(of Seat) error {
+	f, err := os.OpenFile(r.file(of), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
 	}
-	return err
+	_, err = f.WriteAt([]byte{1}, contestedAt)
+	return errors.Join(err, f.Sync(), f.Close(), deploy.SyncDir(filepath.Dir(f.Name())))
 }
 
 func signal(c chan<- struct{}) {
@@ -139,10 +139,13 @@ func (r *Referee) Position(_ context.Context, of Question) (Position, error) {
 	defer r.mu.Unlock()
 	content, err := readIfAny(r.file(of.Seat))
 	p := Position{Flushed: record.ReadReceipt(content), Booted: r.Booted.Load()}
+	p.Contested = len(content) > contestedAt && content[contestedAt] != 0
 	if p.Flushed == nil && !p.Booted && !r.Machine.HasRun(r.ID) && !slices.Contains(r.Machine.Pending(), r.ID) {
 		return p, errors.New("its own disk is empty")
 	} else if unfit != nil {
 		p.Unfit = unfit.Error()
+	} else if err == nil && of.Note && !p.Contested {
+		err = r.contest(of.Seat)
 	}
 	return p, err
 }

@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -64,4 +65,39 @@ func TestOnlyAHostsLatestStreamIsHeardAndOnlyWhileItIsAllowed(t *testing.T) {
 	tell(first, 6, 3)
 	isBarred.Store(true)
 	tell(second, 4, 3)
+}
+
+func TestANotedStartContestsAReportUntilTheNext(t *testing.T) {
+	referee, seat := newReferee(t), Seat{Host: 1}
+	own, theirs := net.Pipe()
+	kept := make(chan error)
+	go func() { kept <- referee.Keep(seat, theirs, func() bool { return true }) }()
+	ask := func(note bool) bool {
+		restarted := &Referee{Host: referee.Host}
+		p, err := restarted.Position(t.Context(), Question{Seat: seat, Note: note})
+		if noError(t, err); p.Flushed == nil {
+			t.Fatal("the report is gone")
+		}
+		return p.Contested
+	}
+	for range 2 {
+		noError(t, send(own, &record.Receipt{Place: record.Place{Position: 1}}))
+		if got := [...]bool{ask(false), ask(true), ask(false)}; got != [...]bool{false, false, true} {
+			t.Errorf("before, during and after such a start it is contested: %v", got)
+		}
+	}
+	noError(t, errors.Join(own.Close(), <-kept))
+}
+
+func TestOutputsWaitUntilHalfOfTheRefereesHaveTheirFlush(t *testing.T) {
+	h := &Hearing{Wake: func() {}}
+	h.Follow(Host{machine.Machine{Cluster: groupOfFive(t)}, 0})
+	for _, c := range []struct {
+		referee        int
+		heard, covered int64
+	}{{1, 5, 0}, {1, 9, 0}, {2, 7, 7}, {3, 3, 7}, {4, 12, 9}} {
+		if h.note(c.referee, c.heard); !h.Covers(c.covered) || h.Covers(c.covered+1) {
+			t.Errorf("after %+v, outputs leave up to %d", c, h.position)
+		}
+	}
 }

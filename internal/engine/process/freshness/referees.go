@@ -71,6 +71,9 @@ func (h Host) referees() []int {
 	return slices.Compact(all)
 }
 
+// HasReferees reports whether hosts on other machines can speak of this one's disk.
+func (h Host) HasReferees() bool { return len(h.referees()) > 0 }
+
 // HasRefereesOf reports whether a host has the same referees under another cluster file.
 func (h Host) HasRefereesOf(other *deploy.Cluster) bool {
 	return slices.Equal(h.referees(), Host{machine.Machine{Cluster: other}, h.ID}.referees())

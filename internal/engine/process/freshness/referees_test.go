@@ -38,26 +38,6 @@ func TestEachHostIsARefereeOfItsRefereesOnOtherMachines(t *testing.T) {
 	})
 }
 
-// Each letter is a referee that has booted, that waits itself, or that is down.
-func TestWhichAnswersAreEnough(t *testing.T) {
-	for referees, want := range map[string]bool{
-		"": true, "w": true, "d": false, "bw": true, "bd": false,
-		"wwww": true, "bbbd": true, "bbdd": false, "bbwd": false,
-	} {
-		var panel []int
-		answers := map[int]testimony{}
-		for id, state := range referees {
-			panel = append(panel, id)
-			if state != 'd' {
-				answers[id] = testimony{booted: state == 'b'}
-			}
-		}
-		if isEnough(panel, answers) != want {
-			t.Errorf("%q is enough: %v", referees, !want)
-		}
-	}
-}
-
 // Each machine's program embeds its hosts, and starts one when the one before has heard from all its referees.
 func TestHostsThatStartInOrderDoNotWaitForEachOther(t *testing.T) {
 	forEachShape(t, func(c *deploy.Cluster, of func(int) []int) {

@@ -8,10 +8,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/freshness/evidence"
 )
 
 // A host that stops cleanly leaves a seal on its disk, which stands in for the witness after a reboot. A copy of the disk has the
@@ -40,8 +42,6 @@ type register struct {
 	// IsNew says that the host has yet to learn its earlier starts from the referees. One that it hears of
 	// afterwards was on another computer, and is left out, so that no seal of this disk counts.
 	IsNew bool `json:"new"`
-	// IsWaived says that an operator lets the host take part without that.
-	IsWaived bool `json:"waived"`
 }
 
 // peer is what a referee last said of itself.
@@ -64,7 +64,7 @@ func (r *register) add(host int, more starts) {
 	maps.Copy(r.Starts[host], more)
 }
 
-func (r *register) noteRegistered() { r.IsRegistered, r.IsNew, r.IsWaived = true, false, false }
+func (r *register) noteRegistered() { r.IsRegistered, r.IsNew = true, false }
 
 // trim begins a new register if this one is full.
 func (r *register) trim() {
@@ -108,10 +108,10 @@ type Registry struct {
 	Idle func() []int
 
 	process uint64 // also the id of its start, if that needs one
-	// The status reads these three, and must not wait for a flush.
-	mayLink, hasWaiver atomic.Bool
-	missing            atomic.Value // a string: what the running round of questions lacks
-	lives              *Lives
+	// The status reads these two, and must not wait for a flush.
+	mayLink atomic.Bool
+	missing atomic.Value // a string: what the running round of questions lacks
+	lives   *Lives
 
 	mu sync.Mutex
 	register
@@ -119,13 +119,8 @@ type Registry struct {
 	isWaiting  bool   // for that seal to count; the register is then nowhere else
 	saved      []byte // the register as it was last stored
 	isStopping bool
-	told       map[int]Extract // the referees that have heard of this start
 	forgo      context.CancelFunc
 }
-
-// quorum is how many of a group's other hosts must have a start, and how many must vouch for a seal.
-// Two such sets share a minority of the group, which is as many disks as may have gone back, with the host's own.
-func quorum(panel []int) int { return (len(panel) + len(panel)/2 + 1) / 2 }
 
 // UsesSeals reports whether a seal could count while one of a group's hosts is dead.
 // Embedded hosts come and go as their programs please, so none may be waited for.
@@ -152,7 +147,7 @@ func (h Host) registerFile() string { return h.inMemory(".register") }
 // Registry opens the host's. It must come before any boot, and before the host answers anybody.
 // The seal is used only if mayUseSeal is set.
 func (h Host) Registry(lives *Lives, mayUseSeal bool) (*Registry, error) {
-	r := &Registry{Host: h, Idle: func() []int { return h.Machine.GroupsOn(h.ID) }, process: random(), lives: lives, register: newRegister(), told: map[int]Extract{}}
+	r := &Registry{Host: h, Idle: func() []int { return h.Machine.GroupsOn(h.ID) }, process: random(), lives: lives, register: newRegister()}
 	kept, err := readIfAny(h.registerFile())
 	if err == nil && kept != nil {
 		err = json.Unmarshal(kept, &r.register)
@@ -199,15 +194,10 @@ func (r *Registry) save() error {
 		return err
 	}
 	r.saved = text
-	r.decideLinks()
+	if r.IsRegistered {
+		r.mayLink.Store(true)
+	}
 	return nil
-}
-
-// decideLinks must be called with the mutex held. Even with a waiver, so many referees must know of the start that no old seal
-// counts unless one of them goes back too. A group cannot serve with fewer anyway.
-func (r *Registry) decideLinks() {
-	r.hasWaiver.Store(r.IsWaived)
-	r.mayLink.Store(r.IsRegistered || r.IsWaived && r.blocksQuorum(r.told))
 }
 
 // Answer takes another host's Notice.
@@ -233,16 +223,19 @@ func (r *Registry) Answer(_ context.Context, n Notice) (Extract, error) {
 // MayLink reports whether the host may talk to its peers' nodes.
 func (r *Registry) MayLink() bool { return r.mayLink.Load() }
 
-// Waive lets a host that has booted take part, though an old copy of its disk could then count if a referee's goes back too.
-func (r *Registry) Waive() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.IsWaived = !r.IsRegistered
-	return r.save()
+// Admit returns once the host, which has booted, may link in a cluster that promises to have no more than some old disks.
+// That can be before its start is registered. It leaves no seal until then, since the promise may end.
+func (r *Registry) Admit(ctx context.Context, oldDisks int) error {
+	err := r.announceTo(ctx, func(answers map[int]Extract) bool {
+		return !slices.ContainsFunc(groupPanels(r.Machine.Current(), r.Host.ID), func(panel []int) bool {
+			return evidence.Count(panel, answers) < evidence.ToLink(len(panel), oldDisks)
+		})
+	})
+	if err == nil {
+		r.mayLink.Store(true)
+	}
+	return err
 }
-
-// HasWaiver reports whether Waive has been called, and the start is still not registered.
-func (r *Registry) HasWaiver() bool { return r.hasWaiver.Load() }
 
 // Missing names the referees of which Register needs more, or is empty.
 func (r *Registry) Missing() string {
@@ -258,14 +251,20 @@ func (r *Registry) Register(ctx context.Context) error {
 	if isRegistered {
 		return nil
 	}
-	ask := func(ctx context.Context, add starts) (map[int]Extract, error) { return r.round(ctx, add, r.isQuorum) }
-	if _, err := r.announce(ctx, ask, func(_, steady map[int]Extract) bool { return r.isQuorum(steady) }); err != nil {
+	if err := r.announceTo(ctx, r.isQuorum); err != nil {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteRegistered()
 	return r.save()
+}
+
+// announceTo is announce for a host that has no seal to spend.
+func (r *Registry) announceTo(ctx context.Context, isEnough func(map[int]Extract) bool) error {
+	ask := func(ctx context.Context, add starts) (map[int]Extract, error) { return r.round(ctx, add, isEnough) }
+	_, err := r.announce(ctx, ask, func(_, steady map[int]Extract) bool { return isEnough(steady) })
+	return err
 }
 
 // announce tells the referees of this start, and gives answers that all held at one moment: each is from a

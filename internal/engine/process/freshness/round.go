@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/freshness/evidence"
 )
 
 // A referee that has not answered is asked again after a pause that doubles between these. Earlier questions stay open meanwhile.
@@ -89,10 +90,6 @@ func (r *Registry) notify(ctx context.Context, client *admin.Client, referee int
 	if r.IsNew {
 		r.add(r.Host.ID, e.Starts[r.Host.ID])
 	}
-	if add[r.process] {
-		r.told[referee] = Extract{}
-		r.decideLinks()
-	}
 	return e, nil
 }
 
@@ -110,10 +107,5 @@ func (r *Registry) noteMissing(hosts []int) {
 
 // isQuorum reports whether enough of each group's referees have answered.
 func (r *Registry) isQuorum(answers map[int]Extract) bool {
-	return !slices.ContainsFunc(groupPanels(r.Machine.Current(), r.Host.ID), func(panel []int) bool { return countIn(panel, answers) < quorum(panel) })
-}
-
-// blocksQuorum reports whether no quorum is left without some referees.
-func (r *Registry) blocksQuorum(answers map[int]Extract) bool {
-	return slices.ContainsFunc(groupPanels(r.Machine.Current(), r.Host.ID), func(panel []int) bool { return len(panel)-countIn(panel, answers) < quorum(panel) })
+	return !slices.ContainsFunc(groupPanels(r.Machine.Current(), r.Host.ID), func(panel []int) bool { return evidence.Count(panel, answers) < evidence.Quorum(len(panel)) })
 }

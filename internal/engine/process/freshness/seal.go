@@ -13,6 +13,7 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/freshness/evidence"
 )
 
 // farewell is how long a host that stops waits for a silent referee.
@@ -111,10 +112,10 @@ func (r *Registry) Spend(ctx context.Context) (witness []byte, err error) {
 	answers, err := r.canvass(ctx, nil)
 	if err == nil {
 		answers, err = r.announce(ctx, r.canvass, func(all, steady map[int]Extract) bool {
-			return r.isQuorum(steady) && r.weigh(steady).verdict() == r.weigh(all).verdict()
+			return r.isQuorum(steady) && r.weigh(steady).Verdict() == r.weigh(all).Verdict()
 		})
 	}
-	counts := r.weigh(answers).verdict() == intact
+	counts := r.weigh(answers).Verdict() == evidence.Intact
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.isWaiting {
@@ -141,33 +142,33 @@ func (r *Registry) Spend(ctx context.Context) (witness []byte, err error) {
 func (r *Registry) canvass(ctx context.Context, add starts) (map[int]Extract, error) {
 	for patience := glance; ; patience = min(2*patience, callTimeout) {
 		asking, cancel := context.WithTimeout(ctx, patience)
-		answers, err := r.round(asking, add, func(answers map[int]Extract) bool { return r.weigh(answers).verdict() != undecided })
+		answers, err := r.round(asking, add, func(answers map[int]Extract) bool { return r.weigh(answers).Verdict() != evidence.Undecided })
 		cancel()
 		switch e := r.weigh(answers); {
 		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
 			return answers, err
-		case e.isNeedless() && e.isQuorum():
+		case e.IsNeedless() && e.IsQuorum():
 			return answers, nil
-		case e.isNeedless():
+		case e.IsNeedless():
 			_, err := r.Forgo(ctx, true)
 			return nil, cmp.Or(err, context.Canceled)
 		}
 	}
 }
 
-func (r *Registry) weigh(answers map[int]Extract) sealEvidence {
+func (r *Registry) weigh(answers map[int]Extract) evidence.Seal {
 	c := r.Machine.Current()
-	e := sealEvidence{panels: groupPanels(c, r.Host.ID), said: map[int]ballot{}}
+	e := evidence.Seal{Panels: groupPanels(c, r.Host.ID), Said: map[int]evidence.Ballot{}}
 	for _, n := range c.NodesOn(r.Host.ID) {
-		e.groups = append(e.groups, n.Group)
+		e.Groups = append(e.Groups, n.Group)
 	}
 	if old, isSet := r.Machine.OldDisks.Value(); isSet {
-		e.spared = max((c.Replicas-1)/2-int(old), 0)
+		e.Spared = max((c.Replicas-1)/2-int(old), 0)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for referee, answer := range answers {
-		e.said[referee] = ballot{vouches: r.seal != nil && r.vouches(referee, answer), refutes: r.seal != nil && r.refutes(answer), idle: answer.Idle}
+		e.Said[referee] = evidence.Ballot{Vouches: r.seal != nil && r.vouches(referee, answer), Refutes: r.seal != nil && r.refutes(answer), Idle: answer.Idle}
 	}
 	return e
 }

@@ -45,17 +45,6 @@ func openRegistry(t *testing.T, c *deploy.Cluster, id int) *Registry {
 	return r
 }
 
-// With one, the other three could vouch for the host's old seal.
-func TestAWaiverStillNeedsTwoRefereesOfFour(t *testing.T) {
-	r := openRegistry(t, groupOfFive(t), 0)
-	for told := range 3 {
-		if err := r.Waive(); err != nil || r.MayLink() != (told == 2) {
-			t.Errorf("with %d told, it may link: %v (%v)", told, r.MayLink(), err)
-		}
-		r.told[told+1] = Extract{}
-	}
-}
-
 func TestNoRefereeVouchesAfterAChangeOfSeatsOrForAnEndedLife(t *testing.T) {
 	for name, change := range map[string]func(referee *Registry){
 		"nothing":             func(*Registry) {},
@@ -98,7 +87,7 @@ func TestARepeatedNoticeIsNotStoredAgainAndTheStatusWaitsForNone(t *testing.T) {
 	}
 	r.mu.Lock() // as during a flush
 	defer r.mu.Unlock()
-	if r.MayLink() || r.HasWaiver() || r.Missing() != "" {
+	if r.MayLink() || r.Missing() != "" {
 		t.Error("it has begun to register")
 	}
 }

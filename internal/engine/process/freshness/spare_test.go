@@ -89,3 +89,24 @@ func TestLivesThatOnlyTheSpareHasAreFlushedAgain(t *testing.T) {
 		t.Errorf("the plain file has %q (%v)", plain, err)
 	}
 }
+
+func TestLivesCountAsStoredOnlyOnceTheDiskHasThem(t *testing.T) {
+	h := Host{machine.Machine{Cluster: groupOfFive(t)}, 0}
+	run := filepath.Dir(h.onDisk(".met"))
+	open := func() *Lives {
+		l, err := h.Lives(slog.Default())
+		noError(t, err)
+		return l
+	}
+	first := open()
+	first.Learn(1, map[string]bool{"0first": true, "0second": false})
+	if first.flush() == nil || first.IsStored() { // there is no folder to write in
+		t.Error("they count after a flush that failed")
+	}
+	restarted, woken := open(), false
+	if noError(t, errors.Join(restarted.Begin(func() { woken = true }), os.Mkdir(run, 0o700))); restarted.IsStored() {
+		t.Error("they count after a restart")
+	} else if noError(t, restarted.flush()); !restarted.IsStored() || !woken {
+		t.Error("outputs still wait after a flush")
+	}
+}

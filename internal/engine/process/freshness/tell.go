@@ -105,7 +105,7 @@ func (t *teller) run(ctx context.Context, news <-chan struct{}) {
 			}
 		}
 		if retry == nil || isDeaf { // an upgrade from a release that keeps no positions must not stop the host
-			t.hearing.note(flushed.Place.Position)
+			t.hearing.note(t.referee, flushed.Place.Position)
 		}
 	}
 }

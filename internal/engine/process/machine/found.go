@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"instep/internal/engine/process/deploy"
 )
 
 // A host's Ticket does not outlast a power cut. So on a machine of several, a file in run/ says that its founding has begun, and
 // that it has not booted since. A copy or a snapshot can bring that file back, so it only lets the operator say --found again.
+// It has a name for the disk, with which each of its tickets begins.
 
 // Ticket is the file that lets a host found its nodes, once. It is in memory, so no backup can bring it back.
 func (m Machine) Ticket(host int) string { return m.Witness(host) + ".found" }
@@ -47,13 +49,25 @@ func (m Machine) drawTicket(host int) error {
 	if exists(m.Ticket(host)) {
 		return nil
 	}
-	return deploy.WriteFile(m.Ticket(host), []byte(rand.Text()), 0o600)
+	disk, _ := os.ReadFile(m.unbootedFile(host)) // a ticket without that name only fits no earlier one
+	return deploy.WriteFile(m.Ticket(host), append(disk, rand.Text()...), 0o600)
+}
+
+// endOfDisk ends the name of a disk in a ticket.
+const endOfDisk = "/"
+
+// AreOfOneDisk reports whether two tickets were drawn on one disk, or on copies of it.
+func AreOfOneDisk(a, b string) bool {
+	disk, _, isNamed := strings.Cut(a, endOfDisk)
+	return isNamed && strings.HasPrefix(b, disk+endOfDisk)
 }
 
 func (m Machine) noteUnbooted(hosts []int) error {
 	err := os.MkdirAll(filepath.Join(m.Dir, "run"), 0o700)
 	for i := 0; i < len(hosts) && err == nil; i++ {
-		err = deploy.WriteFile(m.unbootedFile(hosts[i]), nil, 0o600)
+		if !exists(m.unbootedFile(hosts[i])) {
+			err = deploy.WriteFile(m.unbootedFile(hosts[i]), []byte(rand.Text()+endOfDisk), 0o600)
+		}
 	}
 	return errors.Join(err, deploy.SyncDir(m.Dir))
 }
