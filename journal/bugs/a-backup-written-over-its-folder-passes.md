@@ -11,7 +11,7 @@ A seal that is missing or garbled shows nothing, so a power cut or a full disk c
 
 **Rejected.** To make the receipt itself anew. It is written after each flush, and those writes would have to wait for the new file.
 
-**Left.** A backup from the last 5 s of writes before a power cut, which was [narrowed later](a-copy-from-just-before-a-power-cut-passes-for-the-latest.md).
+**Left.** A backup from the last 5 s of writes before a power cut, which was [mended later](a-copy-from-just-before-a-power-cut-passes-for-the-latest.md).
 
 **Test.** `TestABackupThatIsWrittenOverItsFolderIsACopy` in `wal`, whose three cases failed before.
 

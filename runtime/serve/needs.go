@@ -24,6 +24,7 @@ func (s *server) needs(written *schema.Schema) (need wal.Need) {
 			need.Latest = need.Latest || !role.ReadsBoot || !role.WritesBoot || isAlone
 		}
 	}
+	need.Alone = need.Latest && !s.self().HasReferees()
 	return need
 }
 

@@ -29,7 +29,8 @@ type flushPlan struct {
 	full   []fullSegment
 	file   File
 	// This shadow comes last, so that a power cut garbles it or the segment, and never both. See isTorn.
-	after write
+	after   write
+	reseals bool
 }
 
 // Flushing reports whether a flush is running.
@@ -65,7 +66,7 @@ func (l *Log) mayWriteOnce() bool { return l.header.WritesOnce && l.sinceFlush <
 // planFlush takes the blocks so far for runFlush.
 func (l *Log) planFlush(mayWriteOnce bool) {
 	size := l.Gathered()
-	p := flushPlan{full: l.full, file: l.file}
+	p := flushPlan{full: l.full, file: l.file, reseals: l.Needs.Alone}
 	if mayWriteOnce && l.bare != 0 && size <= l.shadowRoom() && l.isWithinSegment() && l.other.fits(l.filling.last().end, l.mostBytes()) {
 		p.before = l.shadowOfBare(int(size))
 		l.swapBuffers(int(size))
@@ -111,7 +112,7 @@ func (l *Log) runFlush() error {
 	if err := p.after.durably(); err != nil {
 		return err
 	}
-	return truncate(p.full)
+	return errors.Join(truncate(p.full), l.sealFlush())
 }
 
 // truncate cuts full segments short, so that a reader can tell if those after them are missing.

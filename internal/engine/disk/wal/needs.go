@@ -16,6 +16,8 @@ type Need struct {
 	// Latest rules out a disk that is known to have lost flushed steps: by damage, by the witness or by the receipt.
 	// It also rules out a copy of the whole cluster folder, which may be old.
 	Latest bool
+	// Alone, with Latest, says that no other machine hears of its flushes. Each then leaves a trace that no copy can undo.
+	Alone bool
 	// Waived lets this one start go on without either. The next will need them again.
 	Waived bool
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/kernel"
@@ -20,9 +21,11 @@ type Receipt struct {
 	birth uint64 // of the file
 	page  []byte
 	// Writes go to one page, and move on when a flush of the file begins. So one of the three is always at rest.
-	current                int
-	isDirty, isAheadOfSeal bool
-	written                chan struct{}
+	current int
+	isDirty bool
+	written chan struct{}
+
+	sealing sync.Mutex
 
 	isDisowned bool
 	elsewhere  *record.Receipt // stands in for a disowned receipt
@@ -131,7 +134,7 @@ func (r *Receipt) write(flushed record.Receipt) error {
 	}
 	flushed.Birth = cmp.Or(flushed.Birth, r.birth)
 	flushed.Store(r.page)
-	r.isDirty, r.isAheadOfSeal = true, true
+	r.isDirty = true
 	_, err := r.file.WriteAt(r.page, int64(r.current)*pageSize)
 	select {
 	case r.written <- struct{}{}:

@@ -214,7 +214,7 @@ func backUp(t *testing.T) (restore func()) {
 }
 
 func TestABackupThatIsWrittenOverItsFolderIsACopy(t *testing.T) {
-	latest := wal.Need{Latest: true}
+	latest := wal.Need{Latest: true, Alone: true}
 	flush := func(l *wal.Log) error {
 		l.Begin(0)
 		l.Add(0, []byte("a"))
@@ -246,10 +246,8 @@ func TestABackupThatIsWrittenOverItsFolderIsACopy(t *testing.T) {
 				_, err := l.Wait()
 				restore = backUp(t)
 				err = errors.Join(err, flush(l))
-				l.Tick(time.Minute + time.Millisecond)
-				_, late := l.Wait()
 				t.Chdir(t.TempDir()) // so that Close makes no file beside the receipt
-				return errors.Join(err, late)
+				return err
 			}))
 		},
 	} {

@@ -59,7 +59,6 @@ func (l *Log) Tick(now time.Duration) {
 		l.flushReceipt()
 		l.untidy = true
 	}
-	l.renewSeal()
 	if l.spoilt && l.err == nil {
 		l.leaveSegment()
 	}

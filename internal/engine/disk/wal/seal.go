@@ -11,7 +11,7 @@ import (
 )
 
 // A backup that is written over a receipt leaves that file's birth as it was. So a receipt has a seal beside it: a file that is made
-// anew whenever the receipt is flushed, or by renewSeal, and holds only its own birth, in a record.Receipt's form. An older seal that is written
+// anew whenever the receipt is flushed, or by sealFlush, and holds only its own birth, in a record.Receipt's form. An older seal that is written
 // over it names another birth. A seal that is missing or garbled, as a power cut may leave it, shows nothing.
 
 // foreignBirth is that of no file.
@@ -31,28 +31,37 @@ func (r *Receipt) hasBrokenSeal() (bool, error) {
 	return isOfOtherFile(record.ReadReceipt(content), kernel.Birth(f)), errors.Join(err, f.Close())
 }
 
-// reseal removes the seal, and makes a new one if it can. A full disk must not stop a host that has room in its log.
+// reseal replaces the seal in one step, so that no copy finds none. It removes the seal if there is no room for another,
+// since a full disk must not stop a host that has room in its log. Any thread may call it.
 func (r *Receipt) reseal() error {
-	if err := os.Remove(r.sealName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	r.sealing.Lock()
+	defer r.sealing.Unlock()
+	draft := r.sealName() + ".draft"
+	if os.RemoveAll(draft) == nil && writeSeal(draft) == nil {
+		return os.Rename(draft, r.sealName())
+	}
+	return errors.Join(os.RemoveAll(draft), os.RemoveAll(r.sealName()))
+}
+
+func writeSeal(name string) error {
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
 		return err
 	}
-	if f, err := os.OpenFile(r.sealName(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		page := make([]byte, pageSize)
-		record.Receipt{Birth: kernel.Birth(f)}.Store(page)
-		_, _ = f.Write(page)
-		_ = f.Close()
-	}
-	return nil
+	page := make([]byte, pageSize)
+	record.Receipt{Birth: kernel.Birth(f)}.Store(page)
+	_, err = f.Write(page)
+	return errors.Join(err, f.Close())
 }
 
 func (r *Receipt) resealDurably() error {
 	return errors.Join(r.reseal(), syncPath(filepath.Dir(r.file.Name())))
 }
 
-// renewSeal starts to make the seal anew after a flush, for nodes that could not tell an old copy by themselves.
-func (l *Log) renewSeal() {
-	if r := l.Receipt; r != nil && r.isAheadOfSeal && l.Needs.Latest && !l.receipting.running {
-		r.isAheadOfSeal = false
-		l.start(&l.receipting, r.resealDurably)
+// sealFlush ends a flush, on any thread. No copy from before it then has the seal.
+func (l *Log) sealFlush() error {
+	if l.Receipt == nil || !l.planned.reseals {
+		return nil
 	}
+	return l.Receipt.resealDurably()
 }
