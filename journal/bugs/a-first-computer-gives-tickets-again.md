@@ -10,10 +10,10 @@
 
 **The referees may differ.** The second computer may have confirmed with one referee, and the first reach only the other. To wait for both would keep each killed host down while a neighbour is dead.
 But the second computer had both answers before it booted. So a referee notes such a start, in a spare byte of the position that it keeps, and the next position clears it. A host that meets the note does not go by its witness, and is noted itself.
-Groups of several nodes that arm no witness now ask at each start too.
+Groups of several nodes that arm no witness now ask at each start too. With a witness they boot meanwhile, and only their writes wait: to wait before the boot broke `--absent`, and the states of a change of design.
 
 **Wrong guesses.** The model in `sealmodel` broke the first version. A referee that knew no position noted nothing, and a host that met a note asked all referees without leaving its own. Then 2 walks of 10,000 failed with five nodes, and 46 with three.
 
 **Cost.** A flush at each referee for each start after a reboot. A host that is killed before its first position has reached them needs them all again.
 
-**Tests.** `TestALoneNodeDoesNotServeOnAComputerThatItHasLeft`, `TestAFormerComputerIsNotClearedByARefereeThatMissedTheWrites`, and the model's flaw `noContest`.
+**Tests.** `TestALoneNodeDoesNotServeOnAComputerThatItHasLeft`, `TestAFormerComputerIsNotClearedByARefereeThatMissedTheWrites`, `TestANodeOfTwoConfirmsNothingOnAComputerThatItHasLeft`, and the model's flaw `noContest`.

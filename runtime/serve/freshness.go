@@ -156,10 +156,12 @@ func (s *server) compareLog(ctx context.Context, packs bool) error {
 	s.hearing.Comparison = comparison
 	return s.awaitAnswer(ctx, unvouched, func() error {
 		err := comparison.Ask(ctx)
-		if _, isPending := errors.AsType[*freshness.Pending](err); isPending {
-			return s.overrule(err, comparison.Lacks)
+		if _, isPending := errors.AsType[*freshness.Pending](err); !isPending {
+			return err
+		} else if comparison.Defer() {
+			return nil
 		}
-		return err
+		return s.overrule(err, comparison.Lacks)
 	})
 }
 

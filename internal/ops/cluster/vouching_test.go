@@ -96,23 +96,12 @@ func TestNoHostWaitsForARefereeIfNoDiskGoesBack(t *testing.T) {
 
 func TestALoneNodeDoesNotServeOnAComputerThatItHasLeft(t *testing.T) {
 	p, machines := purses(t, purseDesign(t, ""), func(*Folder) {})
-	first, memory := machines[0], map[string][]byte{}
-	must(first.Down(t.Context()))
-	for _, name := range must(filepath.Glob(first.Witness(0) + "*")) {
-		memory[name] = must(os.ReadFile(name))
-	}
-	disk := t.TempDir()
-	noError(t, os.CopyFS(disk, os.DirFS(first.DataDir(0))))
-	cutPower(t, first, 0)
+	first := machines[0]
+	comeBack := leaveComputer(t, first)
 	supervise(first, "m0")
 	p[0].awaitUp()
 	p[0].pay(1, "<<1, {0, 1}, FALSE, 1>>")
-	cutPower(t, first, 0)
-
-	succeed(t, os.RemoveAll(first.DataDir(0)), os.CopyFS(first.DataDir(0), os.DirFS(disk)), os.Remove(first.Receipt(0)))
-	for name, content := range memory {
-		noError(t, os.WriteFile(name, content, 0o600))
-	}
+	comeBack()
 	supervise(first, "m0")
 	p[0].awaitUnvouched("its disk has gone back")
 }
@@ -156,14 +145,9 @@ func TestAMajorityThatStoppedCleanlyServesIfNoDiskGoesBack(t *testing.T) {
 func TestAFormerComputerIsNotClearedByARefereeThatMissedTheWrites(t *testing.T) {
 	t.Parallel()
 	f, machines := onMachines(t, purseDesign(t, ""), 3, 3, func(*Folder) {})
-	p, first, memory, disk := purse{f, t, 0}, machines[0], map[string][]byte{}, t.TempDir()
+	p, first := purse{f, t, 0}, machines[0]
 	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
-	must(first.Down(t.Context()))
-	for _, name := range must(filepath.Glob(first.Witness(0) + "*")) {
-		memory[name] = must(os.ReadFile(name))
-	}
-	noError(t, os.CopyFS(disk, os.DirFS(first.DataDir(0))))
-	cutPower(t, first, 0)
+	comeBack := leaveComputer(t, first)
 
 	// It has the answer of m2 before that stops, and boots once m1 is back.
 	must(machines[1].Down(t.Context()))
@@ -173,13 +157,8 @@ func TestAFormerComputerIsNotClearedByARefereeThatMissedTheWrites(t *testing.T) 
 	supervise(machines[1], "m1")
 	p.awaitUp()
 	p.pay(1, "<<2, {0, 1}, FALSE, 2>>")
-	cutPower(t, first, 0)
+	comeBack()
 	must(machines[1].Down(t.Context()))
-
-	succeed(t, os.RemoveAll(first.DataDir(0)), os.CopyFS(first.DataDir(0), os.DirFS(disk)), os.Remove(first.Receipt(0)))
-	for name, content := range memory {
-		noError(t, os.WriteFile(name, content, 0o600))
-	}
 	supervise(machines[2], "m2")
 	supervise(first, "m0")
 	p.awaitUnvouched("its log with more of m1;")
@@ -197,4 +176,38 @@ func TestThreeOfFiveThatStoppedCleanlyServeOnceOneOldDiskIsTheMost(t *testing.T)
 	succeed(t, f.Save(), f.Start(0), f.Start(1), f.Start(2))
 	eventually(t, "three served", func() bool { return f.Status(t.Context()).Serving == 1 })
 	expect(t, connect(t, f), "get k", "acknowledged")
+}
+
+func TestANodeOfTwoConfirmsNothingOnAComputerThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	f, machines := onMachines(t, purseDesign(t, "", "Ports({1})", "Ports({1, 2})", "Machine = 1", `Machine \in {1, 2}`), 2, 1, func(*Folder) {})
+	p, first := purse{f, t, 0}, machines[0]
+	comeBack := leaveComputer(t, first)
+	supervise(first, "m0")
+	p.awaitUp()
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	comeBack()
+	must(machines[1].Down(t.Context()))
+	supervise(first, "m0")
+	p.awaitUp()
+	supervise(machines[1], "m1")
+	eventually(t, "it knew better", func() bool { return strings.Contains(f.Status(t.Context()).Nodes[0].Problem, "its disk has gone back") })
+}
+
+// leaveComputer stops host 0, whose next start is as on another computer. Its result stops that, and brings the first one back.
+func leaveComputer(t *testing.T, f *Folder) (comeBack func()) {
+	memory, disk := map[string][]byte{}, t.TempDir()
+	must(f.Down(t.Context()))
+	for _, name := range must(filepath.Glob(f.Witness(0) + "*")) {
+		memory[name] = must(os.ReadFile(name))
+	}
+	noError(t, os.CopyFS(disk, os.DirFS(f.DataDir(0))))
+	cutPower(t, f, 0)
+	return func() {
+		cutPower(t, f, 0)
+		succeed(t, os.RemoveAll(f.DataDir(0)), os.CopyFS(f.DataDir(0), os.DirFS(disk)), os.Remove(f.Receipt(0)))
+		for name, content := range memory {
+			noError(t, os.WriteFile(name, content, 0o600))
+		}
+	}
 }

@@ -34,9 +34,10 @@ type Comparison struct {
 	hasAsked bool
 	forgone  []string
 
-	mu      sync.Mutex // after the boot
-	answers map[int]Position
-	found   map[record.Receipt]bool // whether the log has each position that was looked for
+	mu         sync.Mutex // after the boot
+	isDeferred bool
+	answers    map[int]Position
+	found      map[record.Receipt]bool // whether the log has each position that was looked for
 }
 
 // Compare begins a Comparison. A host that packs is not about to run its nodes, but to hand them over.
@@ -154,13 +155,35 @@ func (c *Comparison) Forgo() error {
 	return c.noteWithData(forgoneNote, strings.Join(c.forgone, " "))
 }
 
+// Defer reports whether the host may boot although Ask is pending. One that has its witness may, if its nodes have peers.
+// It then tells no referee anything, and so confirms nothing, until enough have answered.
+func (c *Comparison) Defer() bool {
+	c.isDeferred = c.evidence.HasWitness && c.Lacks == nil && c.Machine.Replicas > 1
+	return c.isDeferred
+}
+
+// conclude asks again for a host that has been deferred, under its present cluster file. Any goroutine may call it.
+func (c *Comparison) conclude(ctx context.Context, now Host, object func(error)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.isDeferred {
+		return nil
+	}
+	c.Host, c.evidence.Panels = now, panels(now.Machine.Cluster, now.ID)
+	err := c.Ask(ctx)
+	if c.isDeferred = err != nil; c.Lacks != nil {
+		object(err)
+	}
+	return err
+}
+
 // askLate is for a referee that the host has started without. It must succeed before that is told a position,
 // which would replace its evidence. Any goroutine may call it. A refutation goes to object.
 func (c *Comparison) askLate(ctx context.Context, referee int, object func(error)) error {
 	c.mu.Lock()
-	answers := maps.Clone(c.answers)
+	answers, host, question := maps.Clone(c.answers), c.Host, c.question
 	c.mu.Unlock()
-	silent, err := gather(ctx, c.Host, []int{referee}, PositionPath, c.question, answers)
+	silent, err := gather(ctx, host, []int{referee}, PositionPath, question, answers)
 	if err != nil {
 		return err
 	} else if silent[referee] != nil {

@@ -25,6 +25,11 @@ func (h Host) Tell(ctx context.Context, written <-chan struct{}, hearing *Hearin
 	if len(referees) == 0 {
 		return
 	}
+	for c := hearing.Comparison; c != nil && c.conclude(ctx, h, hearing.Object) != nil; {
+		if machine.Sleep(ctx, tellEvery) != nil {
+			return
+		}
+	}
 	calls, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var flushed atomic.Pointer[record.Receipt]
