@@ -77,11 +77,17 @@ func becomeChosen(config host.Config, m machine.Machine) error {
 		}
 		// The host was killed, or is back on a copy from before the upgrade. Only the version that took its last steps can replay them.
 		settle := exec.Command(folder.VersionBinary(written.Hash), "settle", "--dir", folder.Dir, "--id", strconv.Itoa(id))
+		isAccepted := m.IsLossAccepted(id) // that version spends the consent, of which the referees know nothing
 		var said bytes.Buffer
 		settle.Stderr = io.MultiWriter(os.Stderr, &said)
 		if err := settle.Run(); err != nil {
 			// Tools show only a host's last message, so that must have the reason.
 			return fmt.Errorf("the version that wrote the log did not settle it: %s", cmp.Or(machine.StopReason(said.Bytes()), err.Error()))
+		}
+		if isAccepted {
+			if err := m.AcceptLoss(id); err != nil {
+				return err
+			}
 		}
 		err = tryConversion(config)
 	}

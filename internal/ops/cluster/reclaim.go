@@ -117,9 +117,17 @@ func (f *Folder) rebuiltBeside(host int, named []int) []deploy.Node {
 }
 
 // requireReclaimed refuses to trust some nodes while a removed machine offers a copy of their group's data that has not been fetched.
+// A named node that has been given data in another way stands for the copy.
 func (f *Folder) requireReclaimed(ctx context.Context, named []int) error {
+	if len(f.Pending()) == 0 {
+		return nil
+	}
+	s := f.Status(ctx)
+	leavesItOut := func(n deploy.Node) bool {
+		return !slices.Contains(named, n.ID) || s.Nodes[n.ID].term == 0 && s.Nodes[n.ID].progress == 0
+	}
 	for _, host := range f.Pending() {
-		if len(f.rebuiltBeside(host, named)) == 0 || handover.HasReclaimed(ctx, f.admin, host) {
+		if !slices.ContainsFunc(f.rebuiltBeside(host, named), leavesItOut) || handover.HasReclaimed(ctx, f.admin, host) {
 			continue
 		}
 		f.spread(ctx) // the parent sets the copy aside when it hears of the move

@@ -28,7 +28,8 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 	runs, err := readByGroup[lastRun](f, lastRunFile)
 	if err != nil {
 		return err
-	} else if err := f.requireReclaimed(ctx, nodes); err != nil {
+	}
+	if err := f.requireReclaimed(ctx, nodes); err != nil {
 		return err
 	}
 	s := f.Status(ctx)
