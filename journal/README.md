@@ -7,6 +7,7 @@ An entry is as of the time when it was written. [The manual](../docs/README.md) 
 
 - [Each bug since 262fd4c, with its cause and its fix](bugs/README.md)
 - [The manual's exceptions, and where its pages disagreed](exceptions.md)
+- [What became of the disagreements and weakened promises of 0.5.0](promises-after-0.5.0.md)
 - [Suspicions about restores and slow disks that did not show](suspicions-of-restores-and-slow-disks.md)
 - [An outside test of seals, and of settings while a machine is dead](testing-seals-and-settings.md)
 - [Tests that changed with the fixes after 0.5.0](tests-after-0.5.0.md)

@@ -19,7 +19,8 @@ Its first draft failed 15 of 50 times, each time on the small disk, which is siz
 
 ## CI
 
-CI runs the tests that only `-long` enables, `TestUpgrade`, and the alerts' tests. It does not repeat the audit's other tests with `-long`, which takes over an hour.
+CI then ran the tests that only `-long` enables, `TestUpgrade`, and the alerts' tests. It does not repeat the audit's other tests with `-long`, which takes over an hour.
+Many such tests have been added since, and CI runs only the six that `.ci/run` names. It runs none of resizing, backups of transfers, wrong clocks, submitted flushes or thin links: `scripts/promises` does.
 `TestUpgrade` builds 262fd4c from an archive, since a checkout need not have history. It was made with:
 
 ```sh

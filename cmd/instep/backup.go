@@ -25,7 +25,7 @@ type backupCmd struct {
 }
 
 func (*backupCmd) Help() string {
-	return `Clients are served meanwhile. The keys are those of one moment of the whole cluster, for which writers wait up to 100 ms. A design that declares no hold is backed up group by group. See docs/backups.md.
+	return `Clients are served meanwhile. The keys are those of one moment of the whole cluster, for which writers wait up to 100 ms, or up to 1.3 s if shorter tries have failed. A design that declares no hold is backed up group by group. See docs/backups.md.
 
 	instep backup --dir D -o accounts.backup`
 }

@@ -107,7 +107,7 @@ func (*restartCmd) Help() string {
 }
 
 func (*setCmd) Help() string {
-	return `Hosts restart in turn if the settings need that, as all but strict_writes do. Exit code 3 means that some host does not have them yet. See docs/operating.md.
+	return `Hosts restart in turn if the settings need that, as all but strict_writes and repair_after do. Exit code 3 means that they are not in force yet. See docs/operating.md.
 
 	instep set --dir D memory_mib=4096 strict_writes=true`
 }
@@ -143,7 +143,7 @@ func (*trustCmd) Help() string {
 }
 
 func (*loadCmd) Help() string {
-	return `It reports the rate and the latencies. The store gets GET and SET, and any wrong or stale answer is found. Another design gets requests that are drawn from its commands or types. See docs/testing.md.
+	return `It reports the rate and the latencies. The store gets GET and SET, and a wrong answer is found, as is one that is stale by more than a write's latency. Another design gets requests that are drawn from its commands or types. See docs/testing.md.
 
 	instep load --dir D --preload --rate 100000 --duration 1m
 	instep load --merge 0.json,1.json`

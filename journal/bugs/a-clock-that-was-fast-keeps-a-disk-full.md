@@ -9,3 +9,5 @@
 **Test.** `TestASlowLogGetsCloseCheckpointsAndAFastOneDoesNot` in `wal` now passes its time through `Tick`, with the blocks' clock standing still. Its limits are unchanged.
 
 **Cost.** Those periods are now only as fine as a tick: 20 ms under load.
+
+**Since then.** 26308bcd replaced that test by `TestASlowLogGetsCheckpointsAsCloseAsItsRecoveryNeeds`.

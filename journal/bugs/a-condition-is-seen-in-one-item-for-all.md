@@ -22,3 +22,5 @@ If the edit decides that write, or picks that scalar, then both steps must take 
 The test of `OnceBytes` took 455 s of processor time in place of 316 s, and 297 s once some lookups were spared; the machine was shared.
 
 **Bounds.** An item that no tried state has is not asked for, and one state in which an item differs stands for all. Items are compared step by step, so one that the other version makes equal only in a later step counts as seen.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

@@ -21,3 +21,5 @@ It is followed through names, calls and variables.
 From 262fd4c's store, the 185 edits have 1.34 million things to be seen in place of 0.69 million, before waivers. Listing them took 21 s in place of 9 s, on a busy machine.
 
 **Later.** [An item that varies alike in both versions](a-condition-is-seen-in-one-item-for-all.md) needed another rule.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

@@ -13,3 +13,5 @@
 **Test.** `TestAWaiverOfAGuardLapsesWithWhatItsStatementUses` and `TestAWaiverOfAGuardIsForEveryLevel`.
 
 **Cost.** Eight of the store's waivers have new names.
+
+**Since then.** d56943b2 gave [all waivers one digest](a-waiver-outlives-an-edit-of-its-inputs.md), and deleted the second test.

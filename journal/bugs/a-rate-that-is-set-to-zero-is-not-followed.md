@@ -13,3 +13,5 @@ What an edit multiplies [must vary in the model](a-condition-is-seen-in-one-key-
 **What failed.** Without the exception for counts, a longer wait was refused, since the fee at another position of the log is the same. Without that for new variables, so was a step that is cut in two.
 
 **Cost.** More harmless edits of a condition need a wider model or a waiver.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

@@ -18,3 +18,5 @@ The row "two statements" of `TestAnotherSpellingIsPassed` was wrong: `b + n - f`
 **Cost.** Nothing is known of a variable's range, so `i < n` may not become `i + 1 <= n` without a waiver. Lengths and counts are known to be small.
 
 **What is left.** A real edit that is seen in the model may still fail beyond the model's values, as any new design may. A field that every stored and sent record of its kind has is taken to be there.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

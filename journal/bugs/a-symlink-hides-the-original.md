@@ -10,4 +10,4 @@
 
 **Test.** `TestALinkThatIsPointedAtACopyDoesNotHideTheOriginal` in `ops/cluster`, which failed before.
 
-**Since then.** 5f2cc6b6 replaced this mechanism by `retire` and `adopt`, and deleted that test. No successor points a link at a copy.
+**Since then.** 5f2cc6b6 replaced this mechanism by `retire` and `adopt`, and deleted that test. d5bc9560 brought it back, for the new mechanism.

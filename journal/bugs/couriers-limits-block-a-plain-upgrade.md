@@ -7,3 +7,5 @@
 **Fix.** It compares plain processes as they are written. A mailbox counts as a link does. Since the text does not show a mailbox's `kind`, `to` or `forget`, a change of those is `incomplete`.
 
 **Test.** `TestAnEditOfAPlainDesignNeedsNoLimitOfItsCouriers`: harmless edits pass, and a hidden one, a limit of the design's own and a broken invariant do not.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestEditsOfAPlainDesignAreItsOwn` tests that.

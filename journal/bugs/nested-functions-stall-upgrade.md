@@ -12,3 +12,5 @@ That can only make more items owed. Ids are as before.
 **Test.** `TestNestedFunctionsAreTracedQuickly`. The tester's upgrade passes in 5 s.
 
 **Cost.** In a value with more than some thousands of such parts, an item that no edit goes into must differ too, and may need a waiver.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

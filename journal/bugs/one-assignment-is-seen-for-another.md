@@ -13,3 +13,5 @@ The statements that a step has run are kept with each successor, so another bran
 **What failed.** A new arm seemed to decide a later arm that excludes it, if that one's condition was edited too. That refused the case `deleted-migration-runs-its-back`.
 
 **Cost.** An edit above a statement that the model never runs, or that never changes its variable there, needs a wider model or a waiver.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

@@ -27,3 +27,5 @@ The store's test of `OnceBytes` took 207 s in place of 182 s, and 317 s of proce
 It took 397 s while each node's and each comparison's sighting of one leaf started the count of vain trials again.
 
 **What is left** is [an edit that is seen in each place](a-seen-difference-hides-a-larger-one.md), and does more with larger values.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

@@ -19,3 +19,5 @@ The prover shows all but 4 equal to a random respelling, and the evaluator finds
 Two rows of `TestEditedLimitsAreJudged` are now shown to agree, as they do. A third gave way to one that does differ.
 
 **What is left.** Beside a real edit, a respelt limit must still be crossed, so the two go in separate upgrades. Conditions on a quantifier's own name are compared only by their normal form.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

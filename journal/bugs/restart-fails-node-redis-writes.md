@@ -9,7 +9,7 @@ It could also come before a replaced leader's last answers.
 redirected what it had, and callers that were redirected wait for the map.
 Version 4 [does not recover](../lifting-a-bar.md) from the close with which a node's address ends a bar, so there it gets `ASK`, as at a host's.
 
-**Tests.** `TestSomeLibrariesAreNeverGivenAHostsAddress`, `TestSomeLibrariesGetAMapOnlyOnceItIsOld` and the two `TestNodeRedis4Keeps`, which failed without the fix.
+**Tests.** `TestSomeLibrariesAreNeverGivenAHostsAddress`, `TestSomeLibrariesGetAMapOnlyOnceItIsOld`, `TestNodeRedis4KeepsTheAddressOfALeaderThatStays` and `TestNodeRedis4KeepsItsConnectionToANodeThatLeadsAgain`, which failed without the fix.
 
 **Figures.** Three restarts of 12 groups on three hosts of a busy machine:
 

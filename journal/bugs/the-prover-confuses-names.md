@@ -14,3 +14,5 @@ Reading found that calls of local definitions in initial values were cached as i
 **Tests.** Two rows of `TestAChangeThatNoSearchSeesIsNotPassed`, and `TestTheProverTellsBoundNamesApart`, which compares random nested counts with the evaluator. All failed before. The random tests have no folds.
 
 **Cost.** A quantifier that moves into or out of another, by way of a `with` or an argument, is now an edit. The store's upgrades from earlier releases have the same edits as before.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.

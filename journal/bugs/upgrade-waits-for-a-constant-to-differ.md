@@ -20,3 +20,5 @@ A search for more of the kind found that `if (b.n > 0)` around a deposit was ref
 **A wrong guess.** That [exact places](one-leaf-is-seen-for-another.md) caused both. They caused the second. The first was refused before them too.
 
 **Cost.** The tracer makes one more pass. It still takes for one the items that a recursive operator or a cut gives, and wants a call such as `[j \in S |-> Item(j)]` to differ for each key. Those may need a waiver.
+
+**Since then.** 0b38d713 deleted these rules and the tests of them: each edit [must be accepted](../accepting-edits.md). `TestAChangeThatNoSearchSeesIsNotPassed` tests that.
