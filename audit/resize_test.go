@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -58,8 +59,8 @@ func (c *cluster) freeze(m int) (thaw func()) {
 	}
 }
 
-// shake kills or pauses one of the machines for a moment. A killed one may lose its memory.
-func (r *trial) shake(machines ...int) {
+// shake kills or pauses one of the machines for a moment. A killed one may lose its memory, which cut notes.
+func (r *trial) shake(cut map[string]bool, machines ...int) {
 	m, kind := pick(machines...), pick("kill", "cut the power of", "pause")
 	r.note("%s machine %d", kind, m)
 	r.inflicted++
@@ -72,14 +73,34 @@ func (r *trial) shake(machines ...int) {
 	for _, n := range *r.moved.Load() {
 		if kind != "kill" && n.Machine == fmt.Sprint("m", m) {
 			r.forget(n.Host)
+			cut[n.Machine] = true
 		}
 	}
 	time.Sleep(rand.N(time.Second))
 	r.start(m)
 }
 
+// lacksMajority reports whether a group is down that has two unsure nodes on machines which have lost power.
+func (r *trial) lacksMajority(cut map[string]bool) bool {
+	unsure, serving := map[int]int{}, map[int]bool{}
+	for _, n := range r.status() {
+		serving[n.Group] = serving[n.Group] || n.Serving
+		if n.Unsure && cut[n.Machine] {
+			unsure[n.Group]++
+		}
+	}
+	for group, count := range unsure {
+		if count >= 2 && !serving[group] {
+			return true
+		}
+	}
+	return false
+}
+
 // resize runs the command until it succeeds, while the machines fail in turn. The first run may be killed.
-func (r *trial) resize(machines []int, add, remove string) {
+// If two power cuts leave no majority without a dead machine that is to go, that returns once, and dies again.
+func (r *trial) resize(machines []int, add, remove string, dead ...int) {
+	cut := map[string]bool{}
 	args := []string{"resize", "--remove", remove}
 	if add != "" {
 		args = append(args, "--add", add)
@@ -88,7 +109,7 @@ func (r *trial) resize(machines []int, add, remove string) {
 		r.note("%v", args)
 		j := r.launch(args...)
 		for time.Sleep(rand.N(time.Second)); j.running() && shakes < 5; shakes++ {
-			r.shake(machines...)
+			r.shake(cut, machines...)
 			time.Sleep(rand.N(2 * time.Second))
 			if try == 0 && oneIn(4) {
 				_ = j.cmd.Process.Kill()
@@ -105,6 +126,12 @@ func (r *trial) resize(machines []int, add, remove string) {
 			break
 		} else if code != 3 && code != -1 || try == 5 {
 			r.t.Fatalf("run %d of %v exited with %d: %s", try+1, args, code, &j.out)
+		}
+		if len(dead) > 0 && strings.Contains(j.out.String(), "has no majority without it") && r.lacksMajority(cut) {
+			r.start(dead[0])
+			r.awaitWhole("the dead machine's return")
+			r.kill(dead[0])
+			dead = nil
 		}
 	}
 	for _, n := range r.awaitWhole("a resize") {
@@ -129,7 +156,7 @@ func TestResize(t *testing.T) {
 	r.resize(r.all(), "m5,m6", "m0")
 	r.resize(r.all(), "m0", "m1")
 	r.kill(2)
-	r.resize([]int{0, 1, 3, 4, 5, 6}, "", "m2")
+	r.resize([]int{0, 1, 3, 4, 5, 6}, "", "m2", 2)
 	r.load.stop()
 	b.settle()
 

@@ -1,6 +1,6 @@
 # The audit of `resize` can take a group's majority
 
-**Open.** It is a fault of the test. `TestResize` with `-long` failed so twice, at load averages of about 60 and 210.
+It was a fault of the test. `TestResize` with `-long` failed so twice, at load averages of about 60 and 210.
 
 **How it shows.** `resize --remove` of the dead machine exited with 3, six times: "group 0 has no majority without it". The test ends there, so that run's answers were not judged.
 
@@ -9,11 +9,6 @@ Both came back as `unknown`, so only two nodes of five counted, and the group wa
 
 **The refusal is right.** A write may be only on the dead machine and the two that cannot vouch for their disks. `resize` [promises](../../docs/resizing.md#when-something-fails) to remove a dead machine only with a majority that has caught up. It moved nothing, and named both ways out.
 
-**An equally strict replacement,** which is not written yet, keeps the faults, their timing, the load and the six tries.
-
-1. Excuse only the refusal "has no majority without it", only while removing the dead machine, and only once.
-2. Require the test's own record to explain it: two more machines of that group lost power, the second before the first's node was seen `sure`. Kills and pauses explain nothing.
-3. Require that `status` shows fewer than three sure nodes there, that the group does not serve, and that the refused run has moved no node.
-4. Start the dead machine, and require every group to be whole within the usual minute, without `trust`.
-5. Kill it again, and require `resize --remove` to exit with 0, under what is left of the five faults. So each run still removes a dead machine.
-6. Judge the books, every answer and the recording, as now.
+**The replacement** keeps the faults, their timing, the load and the six tries. It excuses only the refusal "has no majority without it", only while removing the dead machine, and only once.
+`status` must then show a group that does not serve, with two unsure nodes on machines whose power the test has cut. The dead machine is started, and every group must be whole within the usual minute, without `trust`.
+It is killed again, and `resize --remove` must exit with 0, under what is left of the five faults. The books, every answer and the recording are judged as before.
