@@ -8,6 +8,6 @@ The rebooted hosts stay `unvouched`, though their disks are whole and a majority
 **Cause.** A host without a witness needs all its referees, or a majority of them that have booted. After a power cut of all, none has booted. Of three, one referee is no majority of two.
 A weaker rule would let old disks vouch for each other. [Seals](../seals.md#what-it-does-not-mend) do not end it.
 
-**Way around.** Create the file that `instep status` names. That accepts a loss which may not have happened, and the boot is recorded as one on an old disk. Or arm the witness in the design. With `old_disks = 0` no host waits for a silent referee.
+**Way around.** Create the file that `instep status` names. That accepts a loss which may not have happened, and the boot is recorded as one on an old disk. Or arm the witness in the design. With `old_disks = 0` a majority of the group is enough.
 
 **Test.** `TestAMajorityThatDoesNotArmItsWitnessStartsAfterAPowerCut` in `ops/cluster` is expected to fail in both ways.

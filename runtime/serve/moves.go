@@ -44,7 +44,7 @@ func (s *server) mobility(ctx context.Context, scope admin.Scope) (m admin.Mobil
 		return m, admin.ErrUpgrading
 	}
 	for _, n := range s.machine.NodesOn(s.config.Host) {
-		if s.self().IsDistrusted(n.ID) { // its heir would not know
+		if s.self().IsDistrusted(n.ID) { // its heir would not serve
 			return admin.Mobility{}, fmt.Errorf("the disk of node %d has gone back; first run \"instep trust\"", n.ID)
 		}
 	}

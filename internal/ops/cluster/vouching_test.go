@@ -82,16 +82,22 @@ func TestANodeOfTwoConfirmsOnlyWhatARefereeHasHeardOf(t *testing.T) {
 	noError(t, <-replied)
 }
 
-func TestNoHostWaitsForARefereeIfNoDiskGoesBack(t *testing.T) {
-	p, machines := purses(t, purseDesign(t, ""), func(f *Folder) {
+func TestOneRefereeIsEnoughIfNoDiskGoesBack(t *testing.T) {
+	t.Parallel()
+	f, machines := onMachines(t, purseDesign(t, ""), 3, 3, func(f *Folder) {
 		f.OldDisks = "0"
 		noError(t, f.Save())
 	})
-	cutPower(t, machines[0], 0)
-	cutPower(t, machines[1], 1)
+	p := purse{f, t, 0}
+	for m, own := range machines {
+		cutPower(t, own, m)
+	}
 	supervise(machines[0], "m0")
-	p[0].awaitUp()
-	p[0].pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	p.awaitUnvouched("its log with m1, m2;") // its disk may be from before the setting was raised
+	supervise(machines[1], "m1")
+	p.awaitUp()
+	must(machines[1].Down(t.Context()))
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
 }
 
 func TestALoneNodeDoesNotServeOnAComputerThatItHasLeft(t *testing.T) {

@@ -50,7 +50,8 @@ func (h Host) Compare(packs bool) (*Comparison, error) {
 		return nil, err
 	}
 	c.evidence.HasWitness = !isDoubted && h.Machine.HasRun(h.ID)
-	c.evidence.NeedsNobody = !h.awaitsHearing()
+	c.evidence.IsPromised = h.noDiskGoesBack()
+	c.evidence.NeedsNobody = !h.HasReferees() || c.evidence.IsPromised && c.evidence.HasWitness
 	if !c.evidence.HasWitness {
 		c.beNoted()
 	}
@@ -76,7 +77,7 @@ func (c *Comparison) beNoted() {
 
 // Ask asks those that have not answered yet. The error is Pending until enough have, and for good if the log Lacks something.
 func (c *Comparison) Ask(ctx context.Context) error {
-	if !c.hasAsked && (c.evidence.HasWitness || c.evidence.NeedsNobody) {
+	if !c.hasAsked && (c.evidence.HasWitness || c.evidence.IsPromised) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, glance)
 		defer cancel()
@@ -103,7 +104,7 @@ func (c *Comparison) Ask(ctx context.Context) error {
 		} else if !has && (c.Lacks == nil || c.Lacks == p.Flushed) {
 			c.Lacks, knownTo = p.Flushed, c.Machine.Hosts[id].Machine
 		}
-		c.evidence.Said[id] = evidence.Testimony{Knows: p.Flushed != nil, Refutes: !has, Booted: p.Booted, Contests: p.Contested}
+		c.evidence.Said[id] = evidence.Testimony{Knows: p.Flushed != nil, Refutes: !has, Booted: p.Booted, Contests: p.Contested, Disputes: p.MayGoBack}
 	}
 	switch v := c.evidence.Verdict(); {
 	case v == evidence.Intact:

@@ -2,14 +2,17 @@ package freshness
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/handover"
 )
 
-func (h Host) distrustFile(node int) string { return h.withData(fmt.Sprint(".went-back-", node)) }
+func (h Host) distrustFile(node int) string {
+	return filepath.Join(h.Machine.DataDir(h.ID), handover.WentBackFile(node))
+}
 
 // Distrust notes, with a node's data, that this has gone back.
 func (h Host) Distrust(node int) error { return deploy.WriteFile(h.distrustFile(node), nil, 0o600) }

@@ -56,6 +56,8 @@ type Position struct {
 	Booted bool `json:"booted"`
 	// Contested says that it has noted a start since the last report.
 	Contested bool `json:"contested,omitempty"`
+	// MayGoBack says that its setting of old_disks is not 0.
+	MayGoBack bool `json:"may_go_back,omitempty"`
 	// Unfit says why the answer can refute a log, but not vouch for it, or is empty.
 	Unfit string `json:"unfit,omitempty"`
 }
@@ -138,7 +140,7 @@ func (r *Referee) Position(_ context.Context, of Question) (Position, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	content, err := readIfAny(r.file(of.Seat))
-	p := Position{Flushed: record.ReadReceipt(content), Booted: r.Booted.Load()}
+	p := Position{Flushed: record.ReadReceipt(content), Booted: r.Booted.Load(), MayGoBack: r.Machine.Current().OldDisks != "0"}
 	p.Contested = len(content) > contestedAt && content[contestedAt] != 0
 	if p.Flushed == nil && !p.Booted && !r.Machine.HasRun(r.ID) && !slices.Contains(r.Machine.Pending(), r.ID) {
 		return p, errors.New("its own disk is empty")

@@ -84,9 +84,23 @@ func (p *Parent) Pack(c *deploy.Cluster, witness []byte) error {
 			return err
 		} else if err := errors.Join(wal.Fork(dir, slots, into), deploy.SyncDir(filepath.Dir(into)), os.WriteFile(p.witnessFor(heir), witness, 0o600)); err != nil {
 			return err
+		} else if err := packNotes(dir, c.NodesOn(heir), into); err != nil {
+			return err
 		}
 	}
 	return rename(draft, parcels)
+}
+
+// WentBackFile names the file in a data folder which says that a node's data has gone back. It moves with the node.
+func WentBackFile(node int) string { return fmt.Sprint("went-back-", node) }
+
+func packNotes(dir string, nodes []deploy.Node, into string) (err error) {
+	for _, n := range nodes {
+		if name := WentBackFile(n.ID); exists(filepath.Join(dir, name)) {
+			err = errors.Join(err, deploy.WriteFile(filepath.Join(into, name), nil, 0o600))
+		}
+	}
+	return err
 }
 
 // rename gives a folder another name, durably, once its own list of names is.

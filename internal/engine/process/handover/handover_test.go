@@ -157,3 +157,18 @@ func TestAnHeirThatHasLostItsDiskGetsNothingAgain(t *testing.T) {
 		t.Fatalf("it gave %v, and the witness: %v", err, hasWitness)
 	}
 }
+
+func TestAParcelSaysWhichOfItsNodesHaveGoneBack(t *testing.T) {
+	m := packed(t)
+	note := func(dir string, node int) string { return filepath.Join(dir, handover.WentBackFile(node)) }
+	from, to := m.source.DataDir(parent), m.target.DataDir(heir)
+	m.must(os.WriteFile(note(from, 0), nil, 0o600), os.WriteFile(note(from, 1), nil, 0o600))
+	m.must(os.RemoveAll(filepath.Join(from, "parcels")), (&handover.Parent{Cluster: m.source, ID: parent}).Pack(m.source, witness))
+	_, err := m.arrive(never)
+	m.must(err)
+	for node, isMoved := range []bool{true, false} {
+		if _, missing := os.Stat(note(to, node)); (missing == nil) != isMoved {
+			t.Errorf("the note of node %d gives %v", node, missing)
+		}
+	}
+}

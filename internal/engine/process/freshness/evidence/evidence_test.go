@@ -132,3 +132,12 @@ func TestAFirstDiskWaitsForItsFormerReferees(t *testing.T) {
 	}
 	known.Issue(t, "a-first-disk-passes-while-former-referees-are-silent", wrong)
 }
+
+func TestADisksOwnPromiseNeedsARefereeThatHasItToo(t *testing.T) {
+	eachHearing(2, []Testimony{{Knows: true}, {Knows: true, Disputes: true}}, func(said map[int]Testimony) {
+		e := Log{Panels: [][]int{{0}, {1}}, Said: said, IsNoted: true, WasHeard: true, IsPromised: true}
+		if want := len(said) == 2 || len(said) == 1 && !said[0].Disputes && !said[1].Disputes; (e.Verdict() == Intact) != want {
+			t.Errorf("intact is %v for %+v", !want, said)
+		}
+	})
+}

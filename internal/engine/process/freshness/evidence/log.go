@@ -12,6 +12,8 @@ type Testimony struct {
 	Booted  bool // its own disk has been accepted
 	// Contests says that it has answered a start that IsNoted since it was last told a position. That may have been on another computer.
 	Contests bool
+	// Disputes says that its settings let disks go back.
+	Disputes bool
 }
 
 // Log is all that bears on whether a log is the latest.
@@ -29,6 +31,8 @@ type Log struct {
 	WasHeard bool
 	// NeedsNobody says that only proof keeps the host from starting.
 	NeedsNobody bool
+	// IsPromised says that the settings on this disk let none go back. An old copy may say so too, so that takes others' word.
+	IsPromised bool
 }
 
 // ToHear is how many of a panel must have heard of a flush before its outputs leave. With the host, they are a majority of its group.
@@ -54,12 +58,14 @@ func (e Log) Verdict() Verdict {
 	knowing, unchallenged := maps.Clone(e.Said), maps.Clone(e.Said)
 	maps.DeleteFunc(knowing, func(_ int, t Testimony) bool { return !t.Knows })
 	maps.DeleteFunc(unchallenged, func(_ int, t Testimony) bool { return e.isChallenge(t) })
+	said := slices.Collect(maps.Values(e.Said))
 	all := append(slices.Concat(e.Panels...), e.Others...)
 	hasAskedAll := Count(all, e.Said) == len(all) && (e.HasWitness || len(knowing) > 0)
 	switch {
-	case slices.ContainsFunc(slices.Collect(maps.Values(e.Said)), func(t Testimony) bool { return t.Refutes }):
+	case slices.ContainsFunc(said, func(t Testimony) bool { return t.Refutes }):
 		return Lost
 	case e.NeedsNobody,
+		e.IsPromised && IsHeard(e.Panels, e.Said) && !slices.ContainsFunc(said, func(t Testimony) bool { return t.Disputes }),
 		e.HasWitness && IsHeard(e.Panels, unchallenged),
 		e.IsNoted && (e.fillPanels(knowing) || e.fillPanels(e.Said) && !e.WasHeard || hasAskedAll):
 		return Intact
