@@ -7,6 +7,7 @@ import (
 	"instep/internal/checker/check"
 	"instep/internal/front/ir"
 	"instep/internal/model/project"
+	"instep/runtime/schema"
 )
 
 // A library's own checks are written for its sample machine, and need not hold of another, even in one version.
@@ -56,4 +57,23 @@ func (s *survey) haveOneLibrary() bool {
 	sampled := &survey{versions: s.versionsFor(project.Check{Sampled: true})}
 	deployed, err := sampled.deployedBoth()
 	return err == nil && meaning(deployed[0].Design) == meaning(deployed[1].Design)
+}
+
+// goesToEarlierLibrary reports whether the change takes the library back, and no rule converts data.
+func (s *survey) goesToEarlierLibrary() bool {
+	old, next := s.versions[0], s.versions[1]
+	hasRules := slices.ContainsFunc(old.Schema.Migrations[min(len(next.Schema.Migrations), len(old.Schema.Migrations)):], func(m schema.Migration) bool {
+		return len(m.Forward)+len(m.Back)+len(m.Drops) > 0
+	})
+	return old.IsOnLibrary() && 0 < next.Schema.Level && next.Schema.Level < old.Schema.Level &&
+		(s.route.Back || len(s.route.Stages) == 0) && !hasRules && !s.haveOneLibrary()
+}
+
+// turnRound makes the models those of the upgrade that the change undoes, with nodes that go the other way.
+// Only the later library's properties describe the code of both.
+func (s *survey) turnRound(deployed pair[*nodeCode]) (err error) {
+	s.versions, s.returns = pair[Version]{s.versions[1], s.versions[0]}, true
+	s.changes = changesBetween(s.versions, pair[*nodeCode]{deployed[1], deployed[0]})
+	s.route, err = schema.RouteBetween(s.versions[0].Schema, s.versions[1].Schema)
+	return err
 }

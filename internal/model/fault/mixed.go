@@ -19,6 +19,7 @@ import (
 // Each step has the code of both versions, and the ghost `version` says which of them a node runs.
 // Any nodes may be old at first, and the added step Upgrade restarts one of those as new.
 // In the model of a full stop, all are old at first, and that step restarts them all.
+// In that of a return, they go from new to old.
 //
 // Clients, the network and the properties are the new design's, so all that they see is in its form:
 //
@@ -37,6 +38,8 @@ type Outgoing struct {
 	Rules []*ir.Def
 	// Stop says that all nodes change at once.
 	Stop bool
+	// Returns says that nodes change the other way, from the new version to this one. The route must have no rules.
+	Returns bool
 	// Versions is set by Apply: it is the model's variable that says which version each process runs.
 	Versions *ir.Var
 	// MayBreak is set by Apply too. It says whether Options.Breaks adds any to the model.
@@ -116,6 +119,22 @@ type mixing struct {
 // isOld says that the process with this id runs the outgoing version.
 func (m *model) isOld(id *ir.Expr) *ir.Expr {
 	return op(ir.OpEq, at(whole(m.mixing.version), id), str(oldVersion))
+}
+
+// ends gives the version that nodes leave, and the one that they change to.
+func (out *Outgoing) ends() (from, to string) {
+	if out.Returns {
+		return newVersion, oldVersion
+	}
+	return oldVersion, newVersion
+}
+
+// passage leads from the first of those to the second.
+func (out *Outgoing) passage() *migrate.Passage {
+	if out.Returns {
+		return out.Backward
+	}
+	return out.Forward
 }
 
 // mixIn gives the model the variables and steps of the outgoing version.

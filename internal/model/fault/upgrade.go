@@ -21,20 +21,21 @@ const UpgradeProbe = 0
 // maxFreeMix is the most nodes of which any subset may be new at first. Of more, only the first few or the last few are.
 const maxFreeMix = 6
 
-// chooseVersions lets any nodes be old at first, as long as one is.
+// chooseVersions lets any nodes have changed at first, as long as one has not.
 func (m *model) chooseVersions() {
 	count := len(m.nodes)
+	from, to := m.mixing.ends()
 	var mixes []*ir.Expr
-	add := func(isNew func(i int) bool) {
-		if x := m.mixing.Forward; !m.mixing.Stop && count > 1 && x.To.Level < x.From.Level &&
-			!slices.ContainsFunc(indices(count), isNew) {
-			return // before such a change the tool turns the lost features off, and one new node keeps them so
+	add := func(hasChanged func(i int) bool) {
+		if x := m.mixing.passage(); !m.mixing.Stop && count > 1 && x.To.Level < x.From.Level &&
+			!slices.ContainsFunc(indices(count), hasChanged) {
+			return // before such a change the tool turns the lost features off, and one changed node keeps them so
 		}
 		mix := tuple()
 		for i, n := range m.nodes {
-			version := oldVersion
-			if isNew(i) {
-				version = newVersion
+			version := from
+			if hasChanged(i) {
+				version = to
 			}
 			for _, id := range n.ids {
 				mix = op(ir.OpMerge, mix, op(ir.OpPair, id, str(version)))
@@ -209,7 +210,7 @@ func (m *model) addUpgrades() {
 	pos := m.nodes[0].role.Processes[0].Pos
 	which := &ir.Either{}
 	if m.mixing.Stop {
-		body := append(m.awaitLevel(), m.upgradeOf(m.nodes, m.emptyLinks())...)
+		body := m.upgradeOf(m.nodes, m.emptyLinks())
 		which.Branches = []ir.Branch{{Name: "all nodes", Pos: pos, Body: body}}
 	} else {
 		which.Branches = each(m.nodes, func(n *node) ir.Branch {
@@ -219,9 +220,14 @@ func (m *model) addUpgrades() {
 	m.addProcess(upgrade.name, pos, stmts{which}).Process.Fault = true
 }
 
-// upgradeOf stops some old nodes, does meanwhile, and starts them as new ones.
-func (m *model) upgradeOf(nodes []*node, meanwhile stmts) stmts {
-	body := stmts{await(m.isOld(nodes[0].key()))}
+// upgradeOf stops some nodes, does meanwhile, and starts them as the other version.
+func (m *model) upgradeOf(nodes []*node, meanwhile stmts) (body stmts) {
+	x := m.mixing
+	from, to := x.ends()
+	if x.Stop || x.Returns {
+		body = m.awaitLevel()
+	}
+	body = append(body, await(op(ir.OpEq, at(whole(x.version), nodes[0].key()), str(from))))
 	// A MayFail that reads the state says when the properties allow for restarts. A constant one would spare a node for ever.
 	if pace := definition(m.Design, "MayFail"); pace != nil && len(ir.Mentions(pace.Body)) > 0 {
 		body = append(body, await(anyOf(each(nodes, func(n *node) *ir.Expr { return m.call("MayFail", n.key()) })...)))
@@ -229,11 +235,9 @@ func (m *model) upgradeOf(nodes []*node, meanwhile stmts) stmts {
 	body = append(body, await(&ir.Expr{Op: ir.OpProbe, Int: UpgradeProbe}))
 	body = append(body, meanwhile...)
 	for _, n := range nodes {
-		body = append(body, m.mirror(n)...)
-		// Only what old code stored is kept, and its own copies are needed no more.
-		body = append(body, m.reset(m.slots(n, func(v *ir.Var) bool { return survives(v) && m.startsAfresh(n, v) }))...)
+		body = append(body, m.handOver(n)...)
 		for _, id := range n.ids {
-			body = append(body, slot{m.mixing.version, id}.set(str(newVersion)))
+			body = append(body, slot{x.version, id}.set(str(to)))
 		}
 		if !isPlain(m.Design) {
 			body = append(body, m.restart(upgrade, n)...)
@@ -242,9 +246,27 @@ func (m *model) upgradeOf(nodes []*node, meanwhile stmts) stmts {
 	return body
 }
 
-// awaitLevel waits until no node's data uses a level that the new version lacks, since the tool refuses such a stop.
+// handOver gives a node's stored data to the version that it changes to.
+func (m *model) handOver(n *node) (body stmts) {
+	x := m.mixing
+	if !x.Returns {
+		// Only what old code stored is kept, and its own copies are needed no more.
+		return append(m.mirror(n), m.reset(m.slots(n, func(v *ir.Var) bool { return survives(v) && m.startsAfresh(n, v) }))...)
+	}
+	for _, old := range x.copies {
+		if now := x.mirrors[old]; now != nil && survives(old) && survives(now) {
+			sources := m.slots(n, func(v *ir.Var) bool { return v == now })
+			for i, s := range m.slots(n, func(v *ir.Var) bool { return v == old }) {
+				body = append(body, s.set(fit(x.Backward, sources[i].get(), typeOf(x.Backward.To, old))))
+			}
+		}
+	}
+	return body
+}
+
+// awaitLevel waits until no node's data uses a level that the version to change to lacks, as the tool does.
 func (m *model) awaitLevel() (body stmts) {
-	x := m.mixing.Forward
+	x := m.mixing.passage()
 	isLowered := func(v *ir.Var) bool { return x.To.Level < x.From.Level && v.Short == schema.LevelVar }
 	for _, n := range m.nodes {
 		for _, s := range m.slots(n, isLowered) {
