@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -170,7 +171,7 @@ func (f *Folder) fetchVersion(ctx context.Context, holder int, hash string) erro
 	} else if err := deploy.WriteFile(f.Tool(), tool, 0o700); err != nil {
 		return err
 	}
-	return f.versions().Keep(hash, binary, design)
+	return f.versions().Keep(hash, bytes.NewReader(binary), design)
 }
 
 // catchesUp reports whether a machine with a stored version makes the changes that it has missed. Those of release 0.4.0 do not.

@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -161,6 +162,11 @@ func (c *Cluster) saveAuthorities() error {
 
 // WriteFile replaces a file so that a crash leaves either the old content or the new.
 func WriteFile(name string, content []byte, mode os.FileMode) error {
+	return WriteFrom(name, bytes.NewReader(content), mode)
+}
+
+// WriteFrom is WriteFile for content that need not fit in memory.
+func WriteFrom(name string, content io.Reader, mode os.FileMode) error {
 	if mode&0o100 != 0 {
 		// A child that is forked meanwhile would hold the program open for writing, and Linux then refuses to run it.
 		syscall.ForkLock.RLock()
@@ -170,7 +176,7 @@ func WriteFile(name string, content []byte, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(content)
+	_, err = io.Copy(f, content)
 	if err = errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}

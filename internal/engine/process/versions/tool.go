@@ -37,5 +37,5 @@ func (f Folder) StoreTool(p Program) error {
 	if err != nil {
 		return err
 	}
-	return f.write(f.Tool(), tool, 0o700)
+	return f.writeFrom(f.Tool(), tool, 0o700)
 }

@@ -1,13 +1,17 @@
 package versions
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"runtime"
 	"testing"
 
 	"instep/internal/engine/process/deploy"
 	"instep/internal/selftest/known"
+	"instep/runtime/schema"
 )
 
 const toolBytes = 16 << 20
@@ -47,7 +51,25 @@ func TestTheCheckerIsStoredInLittleMemory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wrong := inLittleMemory(func() { err = f.StoreTool(*program) })
+	version := &Bundle{Schema: &schema.Schema{Hash: "later"}, Program: *program, Design: map[string][]byte{"a.tla": nil}}
+	wrong := inLittleMemory(func() { err = errors.Join(f.StoreTool(*program), f.Store(version), f.Finish("later")) })
+	if err := errors.Join(err, wrong); err != nil {
+		t.Fatal(err)
+	} else if size := len(read(f.bin("node"))); size != toolBytes {
+		t.Errorf("the installed program has %d bytes", size)
+	}
+}
+
+// The program is random, so that packing it saves nothing.
+func TestAProgramsRequestIsReadInLittleMemory(t *testing.T) {
+	binary := make([]byte, toolBytes/4)
+	_, _ = rand.Read(binary) // it cannot fail
+	program, err := pack(binary)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request, _ := json.Marshal(program) // its types cannot fail
+	wrong := inLittleMemory(func() { err = json.Unmarshal(request, new(Program)) })
 	if err != nil {
 		t.Fatal(err)
 	}

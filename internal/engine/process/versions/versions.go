@@ -49,15 +49,11 @@ func pack(binary []byte) (*Program, error) {
 }
 
 // unpack gives the executable, if this machine can run it.
-func (p Program) unpack() ([]byte, error) {
+func (p Program) unpack() (io.Reader, error) {
 	if p.Arch != runtime.GOARCH {
 		return nil, fmt.Errorf("the binary is for %s, and this machine is %s", p.Arch, runtime.GOARCH)
 	}
-	packed, err := gzip.NewReader(bytes.NewReader(p.Binary))
-	if err != nil {
-		return nil, err
-	}
-	return io.ReadAll(packed)
+	return gzip.NewReader(bytes.NewReader(p.Binary))
 }
 
 // Bundle is one version of a design, as it travels to a machine.
@@ -90,10 +86,14 @@ func read(name string) string {
 
 // write makes a file and its folders, durably.
 func (f Folder) write(name string, content []byte, mode os.FileMode) error {
+	return f.writeFrom(name, bytes.NewReader(content), mode)
+}
+
+func (f Folder) writeFrom(name string, content io.Reader, mode os.FileMode) error {
 	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
 		return err
 	}
-	err := deploy.WriteFile(name, content, mode)
+	err := deploy.WriteFrom(name, content, mode)
 	for dir := filepath.Dir(name); err == nil && len(dir) > len(filepath.Clean(f.Dir)); dir = filepath.Dir(dir) {
 		err = deploy.SyncDir(filepath.Dir(dir))
 	}
@@ -174,11 +174,11 @@ func (f Folder) Store(b *Bundle) error {
 }
 
 // Keep is Store for a version that is not packed.
-func (f Folder) Keep(hash string, binary []byte, design map[string][]byte) error {
+func (f Folder) Keep(hash string, binary io.Reader, design map[string][]byte) error {
 	if err := f.KeepDesign(hash, design); err != nil {
 		return err
 	}
-	return f.write(f.VersionBinary(hash), binary, 0o700)
+	return f.writeFrom(f.VersionBinary(hash), binary, 0o700)
 }
 
 // Upgrade is a change from one stored version to another.
@@ -311,10 +311,11 @@ func (f Folder) Finish(hash string) error {
 	if err != nil {
 		return err
 	}
-	binary, err := os.ReadFile(f.VersionBinary(hash))
+	binary, err := os.Open(f.VersionBinary(hash))
 	if err != nil {
 		return err
 	}
+	defer func() { _ = binary.Close() }()
 	replaced := from
 	if replaced == hash {
 		replaced = ""
@@ -322,7 +323,7 @@ func (f Folder) Finish(hash string) error {
 	if err := errors.Join(f.write(f.PreviousFile(), []byte(replaced), 0o600), f.replaceDesign(design)); err != nil {
 		return err
 	}
-	if err := f.write(f.bin("node"), binary, 0o700); err != nil {
+	if err := f.writeFrom(f.bin("node"), binary, 0o700); err != nil {
 		return err
 	}
 	if err := f.write(f.bin("design-hash"), []byte(hash), 0o600); err != nil {
