@@ -94,9 +94,9 @@ func TestRollingFromLastRelease(t *testing.T) {
 	c := planWithTool(t, tool, 5, oldDesign, true)
 	oldProxy := c.startProxy()
 	r := loaded(c)
-	b := r.openBank(true, oldProxy.addr, 100*time.Millisecond)
-	m := r.openMarket(8, 250*time.Millisecond)
-	r.load.start(200 * time.Millisecond)
+	b := r.openBank(true, oldProxy.addr, 20*time.Millisecond)
+	m := r.openMarket(8, 40*time.Millisecond)
+	r.load.start(20 * time.Millisecond)
 	for _, target := range []string{design, "--reverse", design} {
 		r.mustUpgrade(target)
 		r.inflicted++

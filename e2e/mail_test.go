@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"encoding/json"
+	"math"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"instep/internal/engine/process/deploy"
@@ -31,45 +34,88 @@ func upBank(t *testing.T, groups int) (*cluster, func() func(...string) string) 
 	return c, func() func(...string) string { return plainConn(t, addr) }
 }
 
+// keepUnderWay wires 1 to each of some payees of the last group that have no account, and fills the payer's before that can come back.
+// The money then goes to and fro until they open one.
+func keepUnderWay(c *cluster, do func(...string) string, payees ...string) {
+	const payer = "{b}payer" // in the first group
+	most := strconv.Itoa(math.MaxInt64)
+	ok := func(words ...string) {
+		if reply := do(words...); reply != "+OK" {
+			c.t.Fatalf("%s gave %s", words, reply)
+		}
+	}
+	for _, account := range []string{payer, "{b}rich", "{b}other"} {
+		ok("OPEN", account, most)
+	}
+	for _, n := range c.status()[len(c.Nodes)-c.Replicas:] {
+		pid := n.Pid
+		if pid == 0 {
+			c.t.Fatal("a node has stopped by itself")
+		}
+		must(c.t, syscall.Kill(pid, syscall.SIGSTOP))
+		defer func() { must(c.t, syscall.Kill(pid, syscall.SIGCONT)) }()
+	}
+	for _, payee := range payees {
+		ok("TRANSFER", payer, payee, "1")
+	}
+	ok("TRANSFER", "{b}rich", payer, most)
+	ok("TRANSFER", "{b}other", payer, strconv.Itoa(len(payees)))
+}
+
 func TestABackupHoldsTheMoneyThatIsUnderWay(t *testing.T) {
 	t.Parallel()
 	const accounts = 40
+	payees := []string{"{a}ann", "{a}bob"}
 	first, connect := upBank(t, 3)
 	do := connect()
 	for i := range accounts {
 		do("OPEN", strconv.Itoa(i), "1000000000")
 	}
+	keepUnderWay(first, do, payees...)
 	pay := func(do func(...string) string) func() {
 		// One payee does not exist, so its money comes back.
 		return func() {
 			do("TRANSFER", strconv.Itoa(rand.N(accounts)), strconv.Itoa(rand.N(accounts+1)), strconv.Itoa(1+rand.N(1000)))
 		}
 	}
-	payers := make([]func(), 48) // on a busy machine, a few seldom have a message under way
+	payers := make([]func(), 48)
 	for i := range payers {
 		payers[i] = pay(connect())
 	}
 	stop := workers(t, payers...)
 	file := filepath.Join(t.TempDir(), "backup")
-	eventually(t, "a backup had messages", func() bool {
-		var saved struct{ Keys, Messages int }
-		out, _ := instep(t, 0, "backup", "--dir", first.Dir, "-o", file, "--json")
-		must(t, json.Unmarshal(out, &saved))
-		return saved.Keys == accounts && saved.Messages > 1
-	})
+	var saved struct{ Keys, Messages int }
+	out, _ := instep(t, 0, "backup", "--dir", first.Dir, "-o", file, "--json")
 	stop()
+	if must(t, json.Unmarshal(out, &saved)); saved.Keys != accounts+3 || saved.Messages < len(payees) {
+		t.Fatalf("the backup has %+v", saved)
+	}
+	open := func(do func(...string) string) {
+		eventually(t, "the payer was there", func() bool { return strings.HasPrefix(do("BALANCE", "{b}payer"), ":") })
+		for _, payee := range payees {
+			eventually(t, "the payee had an account", func() bool { return do("OPEN", payee, "0") == "+OK" })
+		}
+	}
+	isWhole := func(do func(...string) string) bool {
+		sum := 0
+		for i := range accounts {
+			balance, err := strconv.Atoi(do("BALANCE", strconv.Itoa(i))[1:])
+			must(t, err)
+			sum += balance
+		}
+		return sum == 0 && !slices.ContainsFunc(payees, func(payee string) bool { return do("BALANCE", payee) != ":1" })
+	}
+	open(do)
+	eventually(t, "all money had arrived", func() bool { return isWhole(do) })
+
 	second, connectSecond := upBank(t, 2)
-	transfer(t, "restore", file, "--dir", second.Dir)
-	for _, do := range []func(...string) string{do, connectSecond()} {
-		eventually(t, "the balances added up to 0", func() bool {
-			sum := 0
-			for i := range accounts {
-				balance, err := strconv.Atoi(do("BALANCE", strconv.Itoa(i))[1:])
-				must(t, err)
-				sum += balance
-			}
-			return sum == 0
-		})
+	do = connectSecond()
+	restore := exec.CommandContext(t.Context(), tool, "restore", file, "--dir", second.Dir)
+	restore.Stderr = t.Output()
+	must(t, restore.Start())
+	open(do)
+	if must(t, restore.Wait()); !isWhole(do) {
+		t.Error("money is missing once the restore has ended")
 	}
 	first.verify()
 	second.verify()

@@ -37,6 +37,9 @@ The 43 was the amount of one such debit, and in the other two runs only parties 
 
 Four transfers that were unanswered at the backup's moment got another reply in the restored cluster than in the source, as a queued debit may. The manual now says both things.
 
+The fourth sum cannot be read any more. `restore` [now waits](bugs/money-moves-after-a-restore-has-ended.md) until money has stopped moving, and `TestABackupHoldsTheMoneyThatIsUnderWay` requires the right sum at its first reading.
+That test took backups until one had messages, so a tool that sometimes saved none would have passed. Now two wires go to and fro between a full account and a missing one, and the first backup must have both.
+
 ## Not tried
 
 Power cuts, partitions, full disks or memory, several machines, the proxy, and accounts or ids that expire between a backup and its restore.
