@@ -3,5 +3,5 @@
 - **Found by** an independent tester (a model).
 - **Symptom.** An account with the largest credit could spend nothing after its first income.
 - **Cause.** `Free` overflowed.
-- **Fix.** It stops at the greatest integer.
+- **Fix.** From level 56, such a sum covers any amount.
 - **Test.** `TestTheBanksLargestCreditFreezesNoAccount`.

@@ -12,4 +12,4 @@
 A client that sends no numbered write under `InMixedModel` was the other choice. New nodes would then have got none either.
 
 With those three fixes, no check showed a violation. But that rested on [a false pass](a-history-excuses-a-violation.md), whose fix showed [a real difference after `trust`](trust-during-an-upgrade-leaves-a-row-out.md).
-[The way back](the-way-back-to-0-4-0-is-refused.md) is still refused.
+[The way back](the-way-back-to-0-4-0-is-refused.md) had another cause.

@@ -2,7 +2,6 @@ package releases
 
 import (
 	"flag"
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 )
 
 var (
@@ -20,7 +18,7 @@ var (
 	effort   = flag.Float64("effort", 0.1, "as for instep upgrade")
 )
 
-const today = "../../../designs/kv"
+const today, bank = "../../../designs/kv", "../../../designs/bank"
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -42,8 +40,13 @@ func store(t *testing.T, dir string) mixed.Version {
 const last, fourth = "0.5.0", "271c1f22"
 
 func released(t *testing.T, name string) mixed.Version {
+	return unpacked(t, "../../../e2e/testdata/releases/"+name+".tar.gz")
+}
+
+// unpacked gives the design of a saved cluster.
+func unpacked(t *testing.T, archive string) mixed.Version {
 	dir := t.TempDir()
-	must(t, exec.Command("tar", "-xzf", "../../../e2e/testdata/releases/"+name+".tar.gz", "-C", dir, "--no-same-owner", "./design").Run())
+	must(t, exec.Command("tar", "-xzf", archive, "-C", dir, "--no-same-owner", "./design").Run())
 	return store(t, filepath.Join(dir, "design"))
 }
 
@@ -61,7 +64,19 @@ func fromTheFourth(t *testing.T) (old, next mixed.Version) {
 }
 
 func TestTheStoreAcceptsItsEditsSinceTheLastRelease(t *testing.T) {
-	old, next := released(t, last), store(t, today)
+	requireAccepted(t, released(t, last), store(t, today), storeLog)
+}
+
+func TestTheBankAcceptsItsEditsSinceTheLastRelease(t *testing.T) {
+	t.Parallel()
+	requireAccepted(t, unpacked(t, "testdata/bank-"+last+".tar.gz"), store(t, bank), bankLog)
+}
+
+// requireAccepted also tries what the waivers claim: that a log has the same results in both versions.
+func requireAccepted(t *testing.T, old, next mixed.Version, log string) {
+	if differs := difference(t, old, next, log); differs != "" {
+		t.Error("at the released level, " + differs)
+	}
 	for _, way := range [][2]mixed.Version{{old, next}, {next, old}} {
 		edits, err := mixed.Edits(way[0], way[1])
 		must(t, err)
@@ -101,22 +116,16 @@ func TestTheUpgradeAndTheWayBackPassTheirChecks(t *testing.T) {
 	}
 }
 
-func checkTheWayBack(t *testing.T, from, to mixed.Version, effort float64) {
-	report, err := mixed.Check(t.Context(), from, to, mixed.Options{Effort: effort})
-	must(t, err)
-	var wrong error
-	if report.Violated == "NoRequestIsLost" || report.Violated == "MessagesAreHonest" {
-		wrong = fmt.Errorf("the mixed model breaks %s", report.Violated)
-	} else if report.Verdict != explore.OK {
-		t.Fatalf("the check gives %s", report.Result)
-	}
-	known.Issue(t, "the-way-back-to-0-4-0-is-refused", wrong)
-}
-
+// That release's own properties do not know where today's requests wait.
 func TestTheWayBackKnowsWhereRequestsWait(t *testing.T) {
 	old, next := fromTheFourth(t)
-	old.Project.Checks = slices.DeleteFunc(old.Project.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "claim.cfg" })
-	checkTheWayBack(t, next, old, 0.02)
+	for _, p := range []*project.Project{old.Project, next.Project} {
+		p.Checks = slices.DeleteFunc(p.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "claim.cfg" })
+	}
+	report, err := mixed.Check(t.Context(), next, old, mixed.Options{Effort: 0.02})
+	if must(t, err); report.Verdict != explore.OK {
+		t.Errorf("the check gives %s", report.Result)
+	}
 }
 
 // The checks with modules of their own stay too: that release lacks them, but they have no nodes.
@@ -150,5 +159,18 @@ func TestTheLastReleaseIsHeldOnlyToWhatItPromised(t *testing.T) {
 	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01})
 	if must(t, err); report.Verdict != explore.OK {
 		t.Errorf("the check gives %s", report.Result)
+	}
+}
+
+// In this check, a restore has other results at the level of the fixes.
+func TestTheMixedModelsCrossTheLevelOfTheFixes(t *testing.T) {
+	t.Parallel()
+	old, next := released(t, last), store(t, today)
+	next.Project.Checks = slices.DeleteFunc(next.Project.Checks, func(c project.Check) bool { return filepath.Base(c.Config) != "carried.cfg" })
+	for _, way := range [][2]mixed.Version{{old, next}, {next, old}} {
+		report, err := mixed.Check(t.Context(), way[0], way[1], mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.002})
+		if must(t, err); report.Verdict != explore.OK {
+			t.Errorf("the check gives %s", report.Result)
+		}
 	}
 }
