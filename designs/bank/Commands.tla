@@ -7,10 +7,7 @@ Accounts == INSTANCE Table WITH Name <- "a", Key <- STRING, Row <- [balance: Int
 Holds    == INSTANCE Table WITH Name <- "h", Key <- STRING \X STRING, Row <- [to: STRING, amount: Int]
 
 Free(account) == account.balance - account.held + account.credit
-
-(* A sum too large for an integer covers any amount. On a node of release 0.5.0 it fails the command. *)
-IsShort(s, account, amount) ==
-    IF AddFits(account.balance - account.held, account.credit) \/ ~Since(s, "_fixes") THEN Free(account) < amount ELSE FALSE
+IsLimited(s, k) == LET a == Accounts!Get(s, k) IN AddFits(a.balance - a.held, a.credit) \/ ~Since(s, "_fixes")  \* or Free passes every integer
 Add(s, k, balance, held) == Accounts!Put(k, [Accounts!Get(s, k) EXCEPT !.balance = @ + balance, !.held = @ + held])
 
 Open(s, k, credit) ==
@@ -20,7 +17,7 @@ Open(s, k, credit) ==
 Spend(s, op, from, to, amount, hold, seconds) ==
     CASE ~Accounts!Has(s, from) \/ ~Accounts!Has(s, to) -> Fails("ERR no such account")
       [] from = to                             -> Fails("ERR the two accounts are the same")
-      [] IsShort(s, Accounts!Get(s, from), amount) -> Fails("NOFUNDS the account has less than that")
+      [] IsLimited(s, from) /\ Free(Accounts!Get(s, from)) < amount  -> Fails("NOFUNDS the account has less than that")
       [] op = "transfer"                       -> Does(Ok, <<Add(s, from, -amount, 0), Add(s, to, amount, 0)>>)
       [] Holds!Has(s, hold)                    -> Fails("ERR the hold exists")
       [] OTHER -> Does(Ok, <<Add(s, from, 0, amount), Holds!Put(hold, [to |-> to, amount |-> amount]),
@@ -28,8 +25,8 @@ Spend(s, op, from, to, amount, hold, seconds) ==
 
 (* Money for another slot leaves at once and arrives later. It comes back if the payee cannot take it. *)
 Wire(s, from, to, amount) ==
-    CASE ~Accounts!Has(s, from) -> Fails("ERR no such account")
-      [] IsShort(s, Accounts!Get(s, from), amount) -> Fails("NOFUNDS the account has less than that")
+    CASE ~Accounts!Has(s, from)               -> Fails("ERR no such account")
+      [] IsLimited(s, from) /\ Free(Accounts!Get(s, from)) < amount -> Fails("NOFUNDS the account has less than that")
       [] OTHER -> Does(Ok, <<Add(s, from, -amount, 0), Send(Cmd("credit", <<to, from, FromInt(amount)>>))>>)
 
 Credit(s, to, from, amount) ==
