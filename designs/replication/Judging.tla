@@ -100,6 +100,8 @@ Judge(monitor, id, reply, session) ==
          [] IsNotEnabled(reply)  -> IF (IsDisabled(request, 0) \/ request.op = "_session") /\ ~session.redirected THEN LinRefuse(monitor, id)
                                     ELSE Impossible(monitor)
          [] IsInterrupted(reply) -> IF ChangesNothing(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
+         \* A deposed leader does not know that a refusal which it drops was a read's.
+         [] InMixedModel /\ IsUnknown(reply) /\ ChangesNothing(request) /\ IsDisabled(request, 0) /\ ~session.redirected -> LinRefuse(monitor, id)
          [] IsUnknown(reply)     -> IF ChangesNothing(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
          [] reply \in {StillLocked, ClocksDisagree} -> LinRefuse(monitor, id)
          \* One server has no messages, so it cannot tell what a pending reply comes to.
