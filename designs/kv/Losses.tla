@@ -57,13 +57,17 @@ Trust == past # <<>> /\ \E trimmed \in 0..Len(past.ran) :
                                    ![Other(k)].outbox = SubSeq(past.ran, trimmed + 1, Len(past.ran)) \o @]
        /\ past' = <<>> /\ trusts' = trusts + 1 /\ open' = IsOpen(groups') /\ asked' = FALSE /\ UNCHANGED <<asks, reminders>>
 
+(* A backup has all but the groups' incarnations. *)
+Restore == /\ trusts = MostTrusts /\ UNCHANGED <<past, asks, reminders, trusts, open, asked>>
+           /\ groups' = [k \in DOMAIN groups |-> [groups[k] EXCEPT !.state.rows = Remove(@, OfficePlace)]]
+
 (* The settle of a transfer that was begun below FixLevel, and then forgotten. *)
 Stray ==
     LET old(group) == [group EXCEPT !.state.lacks = {"_fixes"}]
         settle == Head(Ran(old(Opening("b", "0")), Head(Ran(old(Opening("a", "2")), order).outbox)).outbox)
     IN groups' = [groups EXCEPT !["a"] = Ran(@, settle)] /\ UNCHANGED <<past, asks, reminders, trusts, open, asked>>
 
-Next == UNCHANGED order /\ (Request \/ Remind \/ Trust \/ Stray \/ \E k \in DOMAIN groups : Deliver(k) \/ Copy(k))
+Next == UNCHANGED order /\ (Request \/ Remind \/ Trust \/ Restore \/ Stray \/ \E k \in DOMAIN groups : Deliver(k) \/ Copy(k))
 Spec == Init /\ [][Next]_vars
 
 IsQuiet == \A k \in DOMAIN groups : groups[k].outbox = <<>>

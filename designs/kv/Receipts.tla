@@ -14,13 +14,11 @@ Debited(c) == Entry(2, c)
 
 LOCAL OwnId(words) == "an id of the store's own, which is longer than any that a client may give" \o Pack(words)
 
-(* `era` is the incarnation of the payer's group. *)
-LOCAL Receipt(c, era) == Cmd("transfer.credit", <<c.args[3], OwnId(<<c.key, c.args[1], c.args[4]>>), c.args[2], era>>)
+LOCAL Receipt(c) == Cmd("transfer.credit", <<c.args[3], OwnId(<<c.key, c.args[1], c.args[4]>>), c.args[2]>>)
 
 (* The payer's time decides whether an id has ended, and may be used again. *)
-Has(s, c, begun) == IsRemembered([s EXCEPT !.now = begun], Receipt(c, ""))
-IsOf(s, c, begun, era) == IsFirstCommand([s EXCEPT !.now = begun], Receipt(c, era))
-Put(s, c, era, end) == Remember(s, Receipt(c, era), end, Credited(c))
+Has(s, c, begun) == IsRemembered([s EXCEPT !.now = begun], Receipt(c))
+Put(s, c, end) == Remember(s, Receipt(c), end, Credited(c))
 
 (* The payer keeps a transfer of which nobody knows whether it was credited for 30 days. *)
 PutDoubt(s, c, token) == Remember(s, Cmd("transfer.settle", <<c.key, OwnId(<<token>>), "1">>), s.now + 30 * 86400 * 1000, Entry(3, c))

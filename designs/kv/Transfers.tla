@@ -140,9 +140,9 @@ LOCAL VouchedCredit(s, slip, from) ==
     LET order == Order(from, slip)
         mark == PostmarkOf(slip)
         lasts == Lasts(order) /\ EndOfId(from, slip) >= s.now
-        receipted == Append(Receipts!Put(s, order, mark.era, EndOfId(from, slip)), Settling(from, slip, <<"", "receipt">>))
+        receipted == Append(Receipts!Put(s, order, EndOfId(from, slip)), Settling(from, slip, <<"", "receipt">>))
         did == IF lasts /\ "_room" \in s.lacks THEN Does(OutOfMemory, <<>>) ELSE Deposit(s, slip)
-    IN CASE Lasts(order) /\ Receipts!Has(s, order, Begun(slip)) /\ (mark.tries > 0 \/ ~Receipts!IsOf(s, order, Begun(slip), mark.era)) -> receipted
+    IN CASE Lasts(order) /\ Receipts!Has(s, order, Begun(slip)) -> receipted
          [] mark.tries > 0 /\ ~lasts /\ (mark.forgetful \/ Era(s) = "") -> <<Settling(from, slip, <<Untraced>>)>>
          [] did.reply = Ok /\ lasts -> did.effects \o receipted
          [] OTHER                   -> Append(did.effects, Settling(from, slip, <<did.reply.text>>))

@@ -9,7 +9,7 @@
 **Fix,** behind level 56.
 
 - A voucher has its slip, and an alarm. That sends an *echo* by way of the payee. Messages keep their order, so an echo that finds the voucher still there proves a loss, and the credit is sent again. A transfer that is only slow is never sent twice.
-- The payee keeps a *receipt* while the id lasts. It counts only for a credit that is sent again, or that comes from another incarnation of the payer's group. So no clock can make it swallow a new transfer in a cluster that was never trusted.
+- The payee keeps a *receipt* while the id lasts. The payer's time decides whether a credit with the same id is a repeat.
 - Without a receipt to go by, a credit is made again only if the payer's group has forgotten nothing. Otherwise the payer is debited, which makes no money, and keeps a record of the doubt.
 - `backup --audit` lists the transfers that only one end has, those doubts, the locks that nothing will end, and negative counters. The last two are what release 0.5.0 may have left.
 - A settle without a voucher counts only against what was reserved without one.
@@ -24,7 +24,9 @@
 
 A voucher can outlast its transfer if 0.5.0 settles that between a reversal and a new upgrade. So the lock's note has a rider, which 0.5.0 erases, and only a voucher of the present rider is asked for.
 
-**Tests.** `Losses.tla` takes either group back twice, in 34,024 states, and `TestAMistakeInMendingALossFailsACheck` plants five mistakes in it. On real nodes: `TestAPayerIsFreeAgainAfterTrust`, which was expected to fail, and `TestTheRepeatOfAForgottenTransferPaysOnce`. `TestAnAuditListsOnlyWhatWillNotMendItself`.
+At first a receipt counted only against another incarnation of the payer's group. An independent tester (a model) of the fixes found that a restore gives a group its first incarnation again, so that the repeat paid twice.
+
+**Tests.** `Losses.tla` takes either group back twice, and restores both, in 43,142 states, and `TestAMistakeInMendingALossFailsACheck` plants five mistakes in it. On real nodes: `TestAPayerIsFreeAgainAfterTrust`, which was expected to fail, and `TestTheRepeatOfAForgottenTransferPaysOnce`. `TestAnAuditListsOnlyWhatWillNotMendItself`.
 
 **Cost.** A transfer between slots sets and cancels an alarm. With an id it keeps two rows in place of one, and each also has the two keys, the id and the amount. A full group refuses such a credit. While a payee's group is down, each open transfer adds an echo after 4 s, 20 s, 84 s and so on.
 
