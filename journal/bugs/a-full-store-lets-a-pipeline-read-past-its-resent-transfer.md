@@ -9,3 +9,5 @@
 **Fix.** It now has the payee, which release 0.5.0 reads past, and is in `LockingOps`.
 
 **Test.** `TestTheCornersOfIdsAndTransfers`.
+
+The finder's script no longer gets that far. Its payee is in the full group, which now refuses a credit that needs [a receipt](trust-can-leave-a-payer-locked.md): the transfer ends with `OOM`, and the `GET` rightly gives the old balance.

@@ -10,6 +10,6 @@
 
 **Rejected,** on paper. To skip a late sweep would leave a store that is full of ended ids full for good.
 
-**Test.** `TestTheCornersOfIdsAndTransfers`.
+**Test.** `TestTheCornersOfIdsAndTransfers`. In one run of the finder's script, the first write then came after 0.5 s.
 
 **Cost.** The memory of those ids comes back over minutes. Requests still wait while the alarms are set anew, 128 in an entry.

@@ -10,7 +10,9 @@
 
 **Rejected,** on paper. In the library, a leader has only timers, so it cannot tell a jump from an idle day. To take a group's time back would bring back what has expired.
 
-**Test.** `TestAJumpOfTheClockIsBelievedOnlyIfItLasts`.
+An independent tester (a model) of the fixes found that two short jumps counted as one long one, if no design read the clock between them. A host now reads it each second while in doubt.
+
+**Tests.** `TestAJumpOfTheClockIsBelievedOnlyIfItLasts` and `TestTwoShortJumpsAreNoLongOneThoughNobodyReadsTheClockBetween`.
 
 **Cost.** A clock that is rightly stepped far ahead counts as wrong for 10 minutes. If most are, deadlines are that late. Reading the time takes a system call.
 

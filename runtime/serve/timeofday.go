@@ -2,6 +2,7 @@ package serve
 
 import (
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,11 @@ const (
 
 // steadyClock follows the machine's time of day, but goes on by the time since boot during a jump's probation.
 type steadyClock struct {
-	log *slog.Logger
+	log     *slog.Logger
+	machine func() (wall time.Time, uptime time.Duration)
+
+	mu       sync.Mutex
+	watching bool // another reading is due
 	// When the machine booted: by the last reading that was believed, and by the one that put it latest.
 	booted, latest time.Time
 	// doubted is the uptime at which a jump was first seen, or 0.
@@ -28,15 +33,33 @@ type steadyClock struct {
 
 // newTimeOfDay gives the clock that a host's designs read. It believes the machine's as it is now.
 func newTimeOfDay(log *slog.Logger) func() time.Time {
-	c := &steadyClock{log: log}
-	read := func() time.Time {
-		wall := time.Now().Round(0)
-		var uptime unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // Linux always has it
-		return c.at(wall, time.Duration(uptime.Nano()))
+	c := &steadyClock{log: log, machine: machineClocks}
+	c.read()
+	return c.read
+}
+
+func machineClocks() (wall time.Time, uptime time.Duration) {
+	wall = time.Now().Round(0)
+	var sinceBoot unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &sinceBoot) // Linux always has it
+	return wall, time.Duration(sinceBoot.Nano())
+}
+
+// read gives the time. A quiet group reads no clock, so during a probation this goes on reading, to see the jump end.
+func (c *steadyClock) read() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.at(c.machine())
+	if c.doubted != 0 && !c.watching {
+		c.watching = true
+		time.AfterFunc(time.Second, func() {
+			c.mu.Lock()
+			c.watching = false
+			c.mu.Unlock()
+			c.read()
+		})
 	}
-	read()
-	return read
+	return now
 }
 
 // at gives the time to go by when the machine's clocks have these readings.

@@ -2,7 +2,9 @@ package serve
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -29,4 +31,23 @@ func TestAJumpOfTheClockIsBelievedOnlyIfItLasts(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTwoShortJumpsAreNoLongOneThoughNobodyReadsTheClockBetween(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var off atomic.Int64
+		booted := time.Now().Add(-time.Hour)
+		c := steadyClock{log: slog.New(slog.DiscardHandler), machine: func() (time.Time, time.Duration) {
+			return time.Now().Add(time.Duration(off.Load())), time.Since(booted)
+		}}
+		c.read()
+		for jump := range 2 {
+			off.Store(int64(time.Hour))
+			if ahead := time.Until(c.read()); ahead != 0 {
+				t.Errorf("at jump %d, the time is %v ahead", jump+1, ahead)
+			}
+			off.Store(0)
+			time.Sleep(2 * probation)
+		}
+	})
 }
