@@ -38,7 +38,7 @@ Where the product breaks a promise, the promise stays, and the fault is *listed*
 | A restart after a clean stop; founding with a majority | Not restored. Both are listed. |
 | Two lost machines | Not restored, but for `eager_copies`. Listed. |
 | Gaps and false failures | As for one lost machine, above. |
-| The checked upgrade from the last release | [Restored](bugs/the-checked-upgrade-from-0-4-0-is-refused.md). The way back to 0.4.0 is listed. |
+| The checked upgrade from the last release | [Restored](bugs/the-checked-upgrade-from-0-4-0-is-refused.md). So is [the way back to 0.4.0](bugs/the-way-back-to-0-4-0-is-refused.md). |
 | Edits that are accepted by name | Kept: [the former rule passed unsafe ones](accepting-edits.md). |
 | The check of the way back; `OnceBytes` | Both held, and are in the manual again. An accepted edit now gets past the second. |
 | Exit code 0 with an absent machine | As above. |
