@@ -129,3 +129,17 @@ func TestCommandsFromAFolderThatMissedAJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatJoinsDuringARenewalIsNotLockedOut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.stop(2)
+	replaced := must(f.Cluster.Replace("m2", loopback()))
+	succeed(t, f.adopt(replaced.Roster()))
+	f.spread(t.Context())
+	succeed(t, f.file(0).revise(t.Context(), joinOf("new")))
+	f.file(0).spread(t.Context())
+	if err := f.renewSecret(t.Context(), []int{0, 1}, nil); !errors.Is(err, ErrUnconfirmed) || !f.file(0).AcceptsDeparted() {
+		t.Errorf("the secret that the new machine was given has ended: %v", err)
+	}
+}

@@ -452,3 +452,14 @@ func TestARotationThatWasCutOffDoesNotUndoALaterOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnCertificateMustCoverTheGoalsOfAResize(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "clients")
+	succeed(t, f.revise(t.Context(), joinOf("new")))
+	succeed(t, f.revise(t.Context(), func(c *deploy.Cluster) (*deploy.Cluster, error) { return c.Resize([]string{"new"}, []string{"m2"}) }))
+	own := must(deploy.Certify(must(deploy.NewAuthority("own")), f.Nodes[0].Client, f.Nodes[1].Client, f.Nodes[2].Client))
+	if err := f.ShowClients(t.Context(), &own, ""); err == nil || f.file(0).TLS.Cert != "" {
+		t.Errorf("the certificate was taken: %v", err)
+	}
+}
