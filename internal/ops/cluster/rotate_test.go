@@ -463,3 +463,19 @@ func TestAnOwnCertificateMustCoverTheGoalsOfAResize(t *testing.T) {
 		t.Errorf("the certificate was taken: %v", err)
 	}
 }
+
+// Release 0.5.0 removed a machine so, and left the secret.
+func TestARotationFirstEndsTheSecretOfARemovedMachine(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	succeed(t, f.revise(t.Context(), joinOf("new")))
+	succeed(t, f.revise(t.Context(), func(c *deploy.Cluster) (*deploy.Cluster, error) { return c.Settle("new") }))
+	f.spread(t.Context())
+	old := f.Secret
+	succeed(t, f.RotatePassword(t.Context(), "second"))
+	for m := range 3 {
+		if file := f.file(m); file.Secret == old || len(file.OtherSecrets) > 0 || file.Password != "second" {
+			t.Errorf("machine %d has the password %q, and may give it for the removed machine's secret", m, file.Password)
+		}
+	}
+}
