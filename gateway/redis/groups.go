@@ -22,6 +22,7 @@ const (
 	errStandIn  = "CLUSTERDOWN this address stands in for a group that was down; reload the slot map"
 	errShrunk   = "CLUSTERDOWN groups have moved away from this address; reload the slot map"
 	errAllDown  = "CLUSTERDOWN no group has a majority"
+	errMiscount = "ERR this client's library may count a group twice in a failover, or skip one: send this command through instep proxy"
 )
 
 // checkGroups finds a mistake in a form's way of joining groups.
@@ -70,14 +71,17 @@ func (r *Router) mayName(host int) bool { return r.cluster.Hosts[host].Client !=
 
 // routeByAddress is route for such a command.
 func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) {
+	coversAll := q.form.groups == declare.Scan || q.form.groups == declare.Sum
 	switch {
+	case coversAll && c.mayMiscount():
+		c.refuse(errMiscount)
 	case c.atStandIn && c.reloadsOnClose():
 		out := c.router.encoder(c.RESP3)
 		out.Redirect("ASK", 0, c.door.standIn.addr)
 		c.say(out.Buf)
 	case c.atStandIn:
 		c.refuse(errStandIn)
-	case c.atHost && c.router.shrunk[c.g.node.Host] && (q.form.groups == declare.Scan || q.form.groups == declare.Sum):
+	case c.atHost && c.router.shrunk[c.g.node.Host] && coversAll:
 		c.refuse(errShrunk)
 	case q.form.groups == declare.Scan:
 		return c.scan(q, args, size)

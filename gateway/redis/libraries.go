@@ -68,6 +68,9 @@ func HasNoPrefix(name string) bool {
 	return (&library{libName: name}).isOneOf("go-redis", "rueidis", "redis-py")
 }
 
+// TimesPipelinesWhole reports whether the library of this name has one timeout for a pipeline, and then sends all of it again.
+func TimesPipelinesWhole(name string) bool { return (&library{libName: name}).isOneOf("go-redis") }
+
 func (l *library) isAtLeast(major, minor int) bool {
 	var version [2]int
 	_, err := fmt.Sscanf(l.libVersion, "%d.%d", &version[0], &version[1])
@@ -108,6 +111,13 @@ func (l *library) forgetsOldMasters() bool { return l.isNodeRedis() || l.isAsync
 
 // mayPatchMap reports whether the client may be redis-py or a fork. Before version 5 it gives no name.
 func (l *library) mayPatchMap() bool { return !l.isLibrary || strings.Contains(l.libName, "-py") }
+
+// mayMiscount reports whether the client can have two masters of one group, or none, and the cluster does not allow for that.
+// After a MOVED ioredis has two until its next map. So may redis-py, which only a strict cluster refuses: its older releases
+// give no name, as redis-cli does.
+func (c *conn) mayMiscount() bool {
+	return c.isOneOf("ioredis", "iovalkey") || c.router.cluster.StrictWrites && c.mayPatchMap() && !c.neverResends
+}
 
 // reloadsOnClose reports whether the connection gets neither MOVED nor CLUSTERDOWN; see library.isAsyncPy.
 func (c *conn) reloadsOnClose() bool { return c.isAsyncPy && !c.atHost }

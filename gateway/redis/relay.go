@@ -17,9 +17,11 @@ type relay struct {
 	since  time.Duration // when the wait for the first of those began
 	resp3  bool          // the protocol of its last request
 	logins int           // how many of its passwords have not been refused
+	// hasPromised says that it has said NO-RESEND, without which a strict cluster would refuse its sums.
+	hasPromised bool
 }
 
-// relayedRequest is a place in a connection's ring. The relay's own AUTH or HELLO has no connection.
+// relayedRequest is a place in a connection's ring. The relay's own AUTH, CLIENT or HELLO has no connection.
 type relayedRequest struct {
 	conn  *conn
 	place uint32
@@ -53,6 +55,10 @@ func (c *conn) relay(group int, f *form, args [][]byte) {
 	if len(y.owed) >= maxOwed {
 		relayedRequest{c, place}.fail(errBusy)
 		return
+	}
+	if c.router.cluster.StrictWrites && !y.hasPromised {
+		y.hasPromised = true
+		y.send(relayedRequest{}, [][]byte{[]byte("CLIENT"), []byte("NO-RESEND"), []byte("ON")})
 	}
 	if y.resp3 != c.RESP3 {
 		y.resp3 = c.RESP3

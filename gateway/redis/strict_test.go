@@ -52,3 +52,33 @@ func TestALibraryThatMayResendGetsNoWriteWithoutAnID(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatMayMiscountIsSentToTheProxy(t *testing.T) {
+	const named = "client setinfo lib-name "
+	for greeting, isRefused := range map[string]struct{ byDefault, ifStrict bool }{
+		"":                      {false, true},
+		named + "redis-py\n":    {false, true},
+		named + "ioredis\n":     {true, true},
+		named + "go-redis(,)\n": {},
+		named + "node-redis\n":  {},
+		"client no-resend on\n": {},
+	} {
+		for isStrict, want := range map[bool]bool{false: isRefused.byDefault, true: isRefused.ifStrict} {
+			r := newRig("")
+			r.router.cluster.StrictWrites = isStrict
+			r.send(greeting + "dbsize\nscan 0\n")
+			r.after(greetingHold, leading)
+			if taken := r.take(); (strings.Count(string(r.out), errMiscount) == 2) != want || (len(taken) == 0) != want {
+				t.Errorf("after %q, with strict_writes=%v, the node got %q and the client %q", greeting, isStrict, taken, r.out)
+			}
+		}
+	}
+}
+
+func TestAStrictClusterCountsForARelay(t *testing.T) {
+	h := newHostRig()
+	h.router.cluster.StrictWrites = true
+	h.lead(0, false)
+	h.send("client setinfo lib-name rueidis\nscan 0\n")
+	h.dialled[otherOfB].expect(t, resp("CLIENT", "NO-RESEND", "ON")+resp("scan", "0"))
+}

@@ -37,6 +37,7 @@ type client struct {
 	respio.Parser
 	respio.Peer
 	backlog
+	pipeline
 	proxy  *proxy
 	stream netio.Conn
 	heard  time.Duration
@@ -90,6 +91,9 @@ func (c *client) Received(in []byte) (used int) {
 	if c.isKnown {
 		c.heard = p.net.Now()
 	}
+	if c.isAtRest() {
+		c.beganAt, c.mayDouble = p.net.Now(), false
+	}
 	for used < len(in) && !c.isEnding && !c.mustWait() {
 		limit := respio.MaxRequest
 		if !c.isKnown {
@@ -116,7 +120,10 @@ func (c *client) Received(in []byte) (used int) {
 
 // reject refuses a command that cannot be read, given the words that could.
 func (c *client) reject(o respio.Outcome, first [][]byte) {
-	if o == respio.Malformed || !c.isKnown {
+	if c.overruns(writesOnce) { // it may have an id
+		c.isEnding = o == respio.Malformed
+		return
+	} else if o == respio.Malformed || !c.isKnown {
 		o = respio.Malformed
 		c.isEnding = true
 	} else if o == respio.RequestTooLarge && c.proxy.isClogged && len(first) > 0 {
@@ -146,6 +153,9 @@ func (p *proxy) exceeds(size, bound int) bool {
 // mustWait reports whether the client should not be read for now.
 func (c *client) mustWait() bool {
 	p := c.proxy
+	if c.hasOverrun() {
+		return p.exceeds(len(c.overrun), maxPending)
+	}
 	return len(c.owed) >= maxOwed || p.exceeds(c.pending, maxPending) || p.exceeds(c.unread(), maxUnread) ||
 		c.login != nil && c.login.reply == nil
 }
@@ -228,7 +238,7 @@ func (c *client) advance() {
 	}
 	switch {
 	case c.isClosed:
-	case c.isEnding && len(c.owed) == 0:
+	case c.isEnding && len(c.owed)+len(c.overrun) == 0:
 		c.isClosed = true
 		netio.Finish(c.stream, func() {})
 	case c.isPaused != c.mustWait():
@@ -310,6 +320,7 @@ func (p *proxy) tickClients() {
 		if !c.isKnown && now > c.heard+loginTimeout || clogs || p.isStopping && c.mayBeLetGo() {
 			c.isEnding = true
 		}
+		c.refuseOverrun()
 		c.advance()
 		if c.heard > p.lookedAt {
 			p.pace = min(p.pace+pacePerClient+time.Duration(max(len(c.owed)-1, 0))*pacePerCommand, slowestPace)

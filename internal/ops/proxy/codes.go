@@ -28,6 +28,7 @@ func (c *client) client(e *respio.Encoder, args [][]byte) {
 	if len(args) == 4 && respio.Is(args[1], "setinfo") && respio.Is(args[2], "lib-name") {
 		c.raisesErrors = !strings.HasPrefix(strings.ToLower(string(args[3])), "phpredis")
 		c.hasNoPrefix = redis.HasNoPrefix(string(args[3]))
+		c.isTimedWhole = redis.TimesPipelinesWhole(string(args[3]))
 	}
 	c.Client(e, args)
 }

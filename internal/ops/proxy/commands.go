@@ -121,6 +121,7 @@ func (c *client) run(args [][]byte) (taken bool) {
 		cmd.arity = own.arity
 	}
 	switch {
+	case c.overruns(cmd.effect):
 	case !isDeclared && respio.IsHTTP(name):
 		c.reject(respio.Malformed, nil)
 	case !isDeclared && own.run == nil:

@@ -34,5 +34,5 @@ func (c *client) mayBeLetGo() bool {
 	now := p.net.Now()
 	isQuiet := now > c.heard+stopQuiet || now >= p.stoppedAt+longestPipeline
 	// By lookedAt, since what came while the proxy itself was held up may be unread.
-	return isQuiet && p.lookedAt >= c.needsUntil && len(c.owed) == 0 && !c.isMidway && !c.isPaused || p.isOutOfPatience()
+	return isQuiet && p.lookedAt >= c.needsUntil && c.isAtRest() && !c.isPaused || p.isOutOfPatience()
 }

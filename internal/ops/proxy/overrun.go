@@ -1,0 +1,51 @@
+package proxy
+
+import "time"
+
+// go-redis has one timeout for a whole pipeline, at which it sends all of that again, with the writes that ran. It gives a
+// connection one pipeline at a time, so one begins with the bytes that come when nothing is owed.
+// Once it has overrun its time, the rest is read as fast as it comes, and refused.
+
+// pipelineTime is the least that a pipeline has. With the default timeout, it ends within the 3 s of go-redis's older releases.
+const pipelineTime = 2 * time.Second
+
+const errOverrun = errNotRun + "its pipeline took too long"
+
+// pipeline is what a client is sending, if its library is such a one.
+type pipeline struct {
+	isTimedWhole bool
+	beganAt      time.Duration
+	mayDouble    bool     // it has a write that a resend would repeat
+	overrun      []effect // of the commands that are yet to be refused. Their errors would take too much room.
+}
+
+func (c *client) isAtRest() bool { return len(c.owed) == 0 && len(c.overrun) == 0 && !c.isMidway }
+
+// hasOverrun reports whether no more of the client's pipeline is run. A login or a transaction is first let to end.
+func (c *client) hasOverrun() bool {
+	return c.mayDouble && c.login == nil && !c.InMulti && c.proxy.net.Now() >= c.beganAt+max(c.proxy.Timeout, pipelineTime)
+}
+
+// overruns counts a command in its pipeline, and reports whether it has been put among those to refuse.
+func (c *client) overruns(e effect) bool {
+	c.mayDouble = c.mayDouble || c.isTimedWhole && e != reads && e != writesOnce
+	if c.hasOverrun() {
+		c.overrun = append(c.overrun, e)
+	}
+	return len(c.overrun) > 0
+}
+
+// refuseOverrun writes the errors, once silence shows that the pipeline has ended. Earlier ones could bring the client to rest within it.
+func (c *client) refuseOverrun() {
+	if c.isClosed || c.proxy.isOutOfPatience() {
+		c.overrun = nil
+	}
+	if len(c.owed) > 0 || c.proxy.lookedAt < c.heard+stopQuiet {
+		return
+	}
+	for ; len(c.overrun) > 0 && !c.isBehind(); c.overrun = c.overrun[1:] {
+		e := c.proxy.encoder(false)
+		e.Error(c.overrun[0].denial(errOverrun))
+		c.stream.Write(e.Buf)
+	}
+}
