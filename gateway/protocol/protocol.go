@@ -40,6 +40,8 @@ type Host struct {
 type Router interface {
 	// Open listens for the clients of a node.
 	Open(n deploy.Node) (port.Frontend, error)
+	// OpenSignpost listens at an address that its nodes have left, only to say where they are.
+	OpenSignpost(addr string) error
 	// Reconfigure takes the addresses from a newer cluster file.
 	Reconfigure(c *deploy.Cluster)
 	Stats() port.Stats

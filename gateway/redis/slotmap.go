@@ -291,8 +291,9 @@ func (s *shard) appendLine(text []byte, i int, self *member) []byte {
 	return fmt.Appendf(text, "%s %s@%d %s %s 0 0 %d %s", m.id, m.addr, m.port, flags, master, s.term, link)
 }
 
-func (c *conn) shards(e *respio.Encoder) {
-	shards := c.router.allShards(c.byHost)
+func (c *conn) shards(e *respio.Encoder) { writeShards(e, c.router.allShards(c.byHost)) }
+
+func writeShards(e *respio.Encoder, shards []*shard) {
 	e.Array(len(shards))
 	for _, s := range shards {
 		e.Pairs(2)

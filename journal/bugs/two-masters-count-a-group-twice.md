@@ -24,4 +24,12 @@ So the edited map must hold some other address that refuses. Every node's and ho
 The audit's client is one: `TestRollingUpgrade` read nothing from a group for a minute. By their source, so are older releases of Lettuce, which give no name either, and by default never reload their map. Lettuce was not run.
 That trades a rare wrong sum for an outage at each change of leader. Listing the port in `CLUSTER NODES` might satisfy Lettuce, but could not be tested. Neither way helps ioredis, or a cluster whose ports are already planned.
 
-**Fix.** [The proxy](../proxy.md) gives the library one address that never fails over, and does the routing itself. `TestEachGroupIsCountedAndScannedOnceWhileTheLeadMoves` requires the right result through it. A library that connects directly still does this, which docs/limits.md says.
+**Fix.** [The proxy](../proxy.md) gives the library one address that never fails over, and does the routing itself. `TestEachGroupIsCountedAndScannedOnceWhileTheLeadMoves` requires the right result through it.
+
+**Refusal.** A direct client that can miscount gets an error that names the proxy, in place of `SCAN`, `DBSIZE` and other commands that cover all groups (`TestAClientThatMayMiscountIsSentToTheProxy`).
+That is ioredis on every cluster, since it says its name. With `strict_writes=true` it is also redis-py, and every client that has neither named a library nor said `CLIENT NO-RESEND ON`. Hosts say that to each other (`TestAStrictClusterCountsForARelay`).
+
+**Cost.** ioredis lists keys only through the proxy. So does `redis-cli` on a strict cluster, where a count can also be refused while a host of 0.5.0 relays it.
+
+**Still open** without `strict_writes=true`, for redis-py. Version 4 sends the same bytes as `redis-cli`. A later one has a name, but by its source needs three moves of one lead with no reload between, the last within the count. That was never seen, and it was not refused by default.
+`TestAMapWithTwoNodesOfAGroupDoesNotCountItTwice` is expected to fail.

@@ -306,6 +306,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if err := s.noteBoot(); err != nil {
 		return err
 	}
+	s.openSignposts()
 	err = s.startSource()
 	s.followMemory()
 	s.startAdvice()
@@ -371,13 +372,13 @@ func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (_ p
 	case protocol.ByName[name] == nil:
 		return nil, fmt.Errorf("port %s: there is no protocol %q", resource.Name, name)
 	}
-	return s.openGateway(n, res, resource)
+	return s.openGateway(n, res)
 }
 
-// openGateway opens a port for declared commands.
-func (s *server) openGateway(n deploy.Node, res int, resource schema.Resource) (port.Frontend, error) {
+// router gives that of a port for declared commands.
+func (s *server) router(res int) (protocol.Router, error) {
 	d := s.config.Design
-	if s.routers[res] == nil {
+	if resource := d.Schema.Resources[res]; s.routers[res] == nil {
 		newRouter, err := protocol.ByName[d.Settings[res].Protocol](d.Schema, resource, d.Declared.Ports[resource.Name])
 		if err != nil {
 			return nil, err
@@ -385,7 +386,34 @@ func (s *server) openGateway(n deploy.Node, res int, resource schema.Resource) (
 		s.routers[res] = newRouter(protocol.Host{Net: s.clientNet, Cluster: s.config.Cluster, Leaders: s.leaders, Clients: s.seats,
 			Port: slices.Index(clientPorts(d), res), Status: d.Declared.Status})
 	}
-	g, err := s.routers[res].Open(n)
+	return s.routers[res], nil
+}
+
+// openSignposts lets a proxy that has missed all moves find the cluster by a machine that has lost its nodes.
+func (s *server) openSignposts() {
+	c, d := s.config.Cluster, s.config.Design
+	first, isLeft := c.LeftAddress(s.config.Host)
+	for k, res := range clientPorts(d) {
+		if !isLeft || protocol.ByName[d.Settings[res].Protocol] == nil {
+			continue
+		}
+		r, err := s.router(res)
+		if err == nil {
+			err = r.OpenSignpost(deploy.Node{Client: first}.ClientAddr(k))
+		}
+		if err != nil {
+			s.config.Log.Warn("cannot tell proxies where the nodes have gone", "reason", err)
+		}
+	}
+}
+
+// openGateway opens a port for declared commands.
+func (s *server) openGateway(n deploy.Node, res int) (port.Frontend, error) {
+	r, err := s.router(res)
+	if err != nil {
+		return nil, err
+	}
+	g, err := r.Open(n)
 	if err != nil {
 		return nil, err
 	}

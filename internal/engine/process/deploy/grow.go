@@ -30,7 +30,7 @@ func (c *Cluster) Join(m Machine) (*Cluster, error) {
 	} else if err := errors.Join(m.validateAddress(), p.validateZoneNames()); err != nil {
 		return nil, err
 	}
-	return c.Revised(func(r *Roster) { c.addHost(r, m, cmp.Or(m.Port, c.firstPort()), Host{}, nil) })
+	return c.Revised(func(r *Roster) { c.addHost(r, m, cmp.Or(m.Port, c.firstPort(c.Hosts[0])), Host{}, nil) })
 }
 
 func (c *Cluster) machineOf(h Host) Machine {
@@ -47,15 +47,24 @@ func (c *Cluster) plan() Plan {
 	return p
 }
 
-// firstPort is the one with which the plan began on the first machine. Its nodes' ports came before its hosts'.
-func (c *Cluster) firstPort() int {
-	_, port, _ := SplitAddr(c.Hosts[0].Peer) // the cluster file has been checked
+// firstPort is the one with which the plan began on a machine, given its first host. Its nodes' ports came before its hosts'.
+func (c *Cluster) firstPort(first Host) int {
+	_, port, _ := SplitAddr(first.Peer) // the cluster file has been checked
 	for _, h := range c.Hosts {
-		if h.Machine == c.Hosts[0].Machine && !h.IsFork {
+		if h.Machine == first.Machine && !h.IsFork {
 			port -= len(c.Logged(h.ID)) * max(c.Ports, 1)
 		}
 	}
 	return port
+}
+
+// LeftAddress gives the first address for clients that the plan gave a machine, if the host is its first and has lost all its nodes.
+func (c *Cluster) LeftAddress(host int) (addr string, isLeft bool) {
+	h := c.Hosts[host]
+	if h.IsFork || len(c.NodesOn(host)) > 0 || len(c.Logged(host)) == 0 || c.HostsOf(h.Machine)[0] != host {
+		return "", false
+	}
+	return joinAddr(c.machineOf(h).Address, c.firstPort(h)), true
 }
 
 // Fork is the cluster in which the nodes of some hosts that have a Goal are on new hosts there.
