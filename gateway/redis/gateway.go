@@ -64,6 +64,7 @@ type Gateway struct {
 
 	suspect     *conn         // the connection that is being probed
 	suspectedAt time.Duration // workedAt, as of the last probe
+	lookAt      time.Duration // before that, the suspect cannot have been silent for long enough
 
 	status     port.Status
 	target     int           // the index of the node to which the group's clients are sent

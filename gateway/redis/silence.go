@@ -12,7 +12,9 @@ const (
 	probeFrom = 300 * time.Millisecond
 	// probeGrace allows for the probe's round trip.
 	probeGrace = 400 * time.Millisecond
-	// probeFor is longer than libraries take to ask for the slot map.
+	// lateSilence allows for two lost probes, once the client has answered one and so is known to be idle.
+	lateSilence = 3*netio.ProbeAfter + probeGrace
+	// probeFor, the longest silence that counts, is longer than libraries take to ask for the slot map.
 	probeFor = 90 * time.Second
 )
 
@@ -24,15 +26,25 @@ func (g *Gateway) watchSilence() {
 		g.suspectedAt = g.workedAt
 		g.suspect.probe(true)
 	}
-	c := g.suspect
-	switch isDue := idle >= netio.ProbeAfter+probeGrace; {
+	switch c := g.suspect; {
 	case c == nil:
-	case c.gone || !g.serves() || g.suspectedAt < g.workedAt || idle > probeFor || isDue && netio.Silence(c.stream) < idle-probeFrom:
-		c.probe(false)
-		g.suspect = nil
-	case isDue:
-		g.router.hints.Referrals.Miss()
+	case c.gone || !g.serves() || g.suspectedAt < g.workedAt:
+		g.endProbes()
+	case idle >= netio.ProbeAfter+probeGrace && g.router.net.Now() >= g.lookAt:
+		switch silence := netio.Silence(c.stream); {
+		case silence > probeFor:
+			g.endProbes()
+		case silence >= min(idle-probeFrom, lateSilence):
+			g.router.hints.Referrals.Miss()
+		default:
+			g.lookAt = g.router.net.Now() + lateSilence - silence
+		}
 	}
+}
+
+func (g *Gateway) endProbes() {
+	g.suspect.probe(false)
+	g.suspect, g.lookAt = nil, 0
 }
 
 func (c *conn) probe(on bool) {

@@ -89,3 +89,17 @@ func TestAClientThatHasAnsweredAProbeIsMissedIfItLosesItsRouteAfterItsNextReques
 		t.Errorf("the client was missed %d times", referrals.Misses())
 	}
 }
+
+func TestAnIdleClientIsMissedOnceItHasLeftSeveralProbesUnanswered(t *testing.T) {
+	r := newRouteRig(t)
+	referrals := &r.router.hints.Referrals
+	r.serveAndProbe()
+	if r.after(2*probeFor, leading); referrals.Misses() != 0 {
+		t.Fatal("an idle client was missed")
+	}
+	r.loseRoute()
+	r.await("silence", func() bool { return netio.Silence(r.served) >= lateSilence })
+	if r.after(lateSilence, leading); referrals.Misses() != 1 {
+		t.Errorf("the client was missed %d times", referrals.Misses())
+	}
+}

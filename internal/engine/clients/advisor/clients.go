@@ -68,7 +68,7 @@ func (w *clientWatch) observe(now time.Duration, signs clientSigns) {
 	}
 	if signs.misses != before.misses {
 		w.lostAt = now
-		w.stranded = w.stranded || signs.elsewhereAt > w.heardAt+2*newsDelay
+		w.stranded = w.stranded || signs.elsewhereAt > max(w.heardAt+2*newsDelay, now-referralGap)
 	}
 	// A visit may be a monitor's, so it counts only once the signs of trouble have ended.
 	if signs.visits != before.visits && !w.missed.goesOn(now) && now > w.lostAt+referralGap {

@@ -309,7 +309,7 @@ func newSocket(addr netip.AddrPort) (int, unix.Sockaddr, error) {
 		{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256 << 10},
 		{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
 		{unix.IPPROTO_TCP, linux.TCP_KEEPIDLE, keepAliveSeconds},
-		{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 20},
+		{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, keepAliveRepeat},
 	} {
 		if err := unix.SetsockoptInt(fd, option[0], option[1], option[2]); err != nil {
 			return -1, nil, errors.Join(err, unix.Close(fd))

@@ -8,22 +8,29 @@ import (
 	"instep/internal/engine/process/linux"
 )
 
-// The kernel asks the other end of an idle connection for a sign of life after this many seconds, or after ProbeAfter if it is being probed.
+// The kernel asks the other end of an idle connection for a sign of life after keepAliveSeconds, and again after each keepAliveRepeat.
 const (
 	keepAliveSeconds = 120
-	// ProbeAfter is the least that the kernel allows.
+	keepAliveRepeat  = 20
+	keepAliveTries   = 9 // Linux's default
+	// ProbeAfter stands for both times while a connection is being probed. It is the least that the kernel allows.
 	ProbeAfter = time.Second
+	probeTries = 127 // the most
 )
 
-// Probe has the kernel ask for a sign of life once a connection has been silent for ProbeAfter, or ends that.
+// Probe has the kernel ask for a sign of life whenever a connection has been silent for ProbeAfter, or ends that.
 // The other end's kernel answers, whatever its program is doing.
 func Probe(c Conn, on bool) {
-	seconds := keepAliveSeconds
-	if on {
-		seconds = int(ProbeAfter / time.Second)
+	plain, ok := underlying(c).(*conn)
+	if !ok {
+		return
 	}
-	if plain, ok := underlying(c).(*conn); ok {
-		_ = unix.SetsockoptInt(plain.fd, unix.IPPROTO_TCP, linux.TCP_KEEPIDLE, seconds) // it fails only if the connection has closed
+	values := [...]int{keepAliveTries, keepAliveRepeat, keepAliveSeconds}
+	if on {
+		values = [...]int{probeTries, int(ProbeAfter / time.Second), int(ProbeAfter / time.Second)}
+	}
+	for i, option := range [...]int{unix.TCP_KEEPCNT, unix.TCP_KEEPINTVL, linux.TCP_KEEPIDLE} {
+		_ = unix.SetsockoptInt(plain.fd, unix.IPPROTO_TCP, option, values[i]) // it fails only if the connection has closed
 	}
 }
 
