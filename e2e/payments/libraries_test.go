@@ -2,6 +2,7 @@ package payments_test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 // caller sends the words of one command through a library with its default settings. As redis-cli prints them, it gives
 // a reply or an error as its text, and a null as nothing. Any other failure begins with "failed".
+// Commands with tabs between them are a pipeline, and their replies are joined so too.
 type caller func(command string) (reply string)
 
 // open has the starts of the replies after which docs/payments.md says to send the same words again.
@@ -26,10 +28,13 @@ var open = []string{"failed", "ERR outcome unknown", "ERR read interrupted", "ER
 // locked begins the error for a key whose transfer has not ended.
 const locked = "ERR the cluster answered: TRYAGAIN"
 
+func isOpen(reply string) bool {
+	return slices.ContainsFunc(open, func(start string) bool { return strings.HasPrefix(reply, start) })
+}
+
 func (call caller) insist(command string) (reply string) {
 	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-		reply = call(command)
-		if !slices.ContainsFunc(open, func(start string) bool { return strings.HasPrefix(reply, start) }) {
+		if reply = call(command); !isOpen(reply) {
 			break
 		}
 	}
@@ -39,35 +44,58 @@ func (call caller) insist(command string) (reply string) {
 func goRedis(t *testing.T, addr string, isCluster bool) caller {
 	db := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, IsClusterMode: isCluster})
 	t.Cleanup(func() { _ = db.Close() })
-	return func(command string) string {
+	send := func(to doer, command string) *redis.Cmd {
 		words := strings.Fields(command)
 		var args []any
 		for _, word := range words {
 			args = append(args, strings.Trim(word, `"`))
 		}
-		var cmd *redis.Cmd
 		if isCluster && words[0] == "FCALL" {
-			cmd = db.FCall(t.Context(), words[1], words[3:4], args[4:]...)
-		} else {
-			cmd = db.Do(t.Context(), args...)
+			return to.FCall(t.Context(), words[1], words[3:4], args[4:]...)
 		}
-		switch _, isReply := errors.AsType[redis.Error](cmd.Err()); {
-		case errors.Is(cmd.Err(), redis.Nil):
-			return ""
-		case isReply:
-			return cmd.Err().Error()
-		case cmd.Err() != nil:
-			return "failed: " + cmd.Err().Error()
-		}
-		return fmt.Sprint(cmd.Val())
+		return to.Do(t.Context(), args...)
 	}
+	return func(line string) string {
+		if !strings.Contains(line, "\t") {
+			return replyOf(send(db, line))
+		}
+		pipeline := db.Pipeline()
+		for command := range strings.SplitSeq(line, "\t") {
+			send(pipeline, command)
+		}
+		cmds, _ := pipeline.Exec(t.Context()) // each has its own error
+		var replies []string
+		for _, cmd := range cmds {
+			replies = append(replies, replyOf(cmd.(*redis.Cmd)))
+		}
+		return strings.Join(replies, "\t")
+	}
+}
+
+// doer is a client or a pipeline.
+type doer interface {
+	redis.Cmdable
+	Do(ctx context.Context, args ...any) *redis.Cmd
+}
+
+func replyOf(cmd *redis.Cmd) string {
+	switch _, isReply := errors.AsType[redis.Error](cmd.Err()); {
+	case errors.Is(cmd.Err(), redis.Nil):
+		return ""
+	case isReply:
+		return cmd.Err().Error()
+	case cmd.Err() != nil:
+		return "failed: " + cmd.Err().Error()
+	}
+	return fmt.Sprint(cmd.Val())
 }
 
 // scripted has the other libraries: the interpreter, its arguments to load the library, and the script.
 var scripted = map[string][]string{
-	"ioredis":    {"node", "-e", `require("ioredis")`, "caller.js"},
-	"node-redis": {"node", "-e", `require("redis")`, "caller.js"},
-	"redis-py":   {"python3", "-c", "import redis", "caller.py"},
+	"ioredis":          {"node", "-e", `require("ioredis")`, "caller.js"},
+	"node-redis":       {"node", "-e", `require("redis")`, "caller.js"},
+	"redis-py":         {"python3", "-c", "import redis", "caller.py"},
+	"redis-py-asyncio": {"python3", "-c", "import redis.asyncio", "caller.py"},
 }
 
 func scriptedCaller(t *testing.T, library, addr string, isCluster bool) caller {
@@ -112,7 +140,7 @@ func TestEachLibraryFollowsThePage(t *testing.T) {
 	if len(examples) == 0 {
 		t.Fatal("the page has no commands")
 	}
-	s := upWith(t, 3)
+	s := upWith(t, 3, []string{"--timeout", "1.5s"})
 	callers := s.callers()
 	for name, call := range callers {
 		mayResend := !strings.HasSuffix(name, "-proxy") && name != "node-redis"

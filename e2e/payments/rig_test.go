@@ -65,19 +65,21 @@ func eventually(t testing.TB, what string, holds func() bool) {
 // store is a running cluster with three nodes in each group, and a proxy for it.
 type store struct {
 	*deploy.Cluster
-	t     *testing.T
-	proxy string
+	t            *testing.T
+	proxy        string
+	proxyFlags   []string
+	proxyProcess *exec.Cmd
 	// do sends a command through the proxy until it is answered.
 	do func(command string) string
 }
 
 // up starts one that takes writes without ids from any client.
 func up(t *testing.T, groups int, flags ...string) *store {
-	return upWith(t, groups, append([]string{"--no-strict-writes"}, flags...)...)
+	return upWith(t, groups, []string{"--timeout", "1.5s"}, append([]string{"--no-strict-writes"}, flags...)...)
 }
 
-func upWith(t *testing.T, groups int, flags ...string) *store {
-	s := &store{Cluster: &deploy.Cluster{Dir: filepath.Join(t.TempDir(), "run")}, t: t}
+func upWith(t *testing.T, groups int, proxyFlags []string, flags ...string) *store {
+	s := &store{Cluster: &deploy.Cluster{Dir: filepath.Join(t.TempDir(), "run")}, t: t, proxyFlags: proxyFlags}
 	port := strconv.Itoa(porttest.Reserve(t))
 	s.instep(append([]string{"up", "../../designs/kv", "--unchecked", "--replicas", "3", "--groups", strconv.Itoa(groups), "--port", port}, flags...)...)
 	var err error
@@ -89,14 +91,18 @@ func upWith(t *testing.T, groups int, flags ...string) *store {
 	})
 
 	s.proxy = "127.0.0.1:" + strconv.Itoa(porttest.Reserve(t))
-	proxy := exec.CommandContext(t.Context(), tool, "proxy", s.Nodes[0].Client, "--listen", s.proxy, "--timeout", "1.5s")
-	must(t, proxy.Start())
-	t.Cleanup(func() { _ = proxy.Wait() }) // it is killed
+	s.startProxy()
+	t.Cleanup(func() { _ = s.proxyProcess.Wait() }) // it is killed
 	s.do = goRedis(t, s.proxy, false).insist
 	for slot := range 16 * groups {
 		eventually(t, "each group takes FCALL", func() bool { return s.do("FCALL outcome 1 "+strconv.Itoa(slot)+" none") == "" })
 	}
 	return s
+}
+
+func (s *store) startProxy() {
+	s.proxyProcess = exec.CommandContext(s.t.Context(), tool, append([]string{"proxy", "--listen", s.proxy, s.Nodes[0].Client}, s.proxyFlags...)...)
+	must(s.t, s.proxyProcess.Start())
 }
 
 // instep runs a command on the cluster's folder, and requires success.

@@ -1,11 +1,16 @@
-// Sends each line of its input as a command, as `caller` in libraries_test.go describes: caller.js LIBRARY PORT IS_CLUSTER.
+// Sends each line of its input as a command or a pipeline, as `caller` in libraries_test.go describes: caller.js LIBRARY PORT IS_CLUSTER.
 const [library, port, isCluster] = process.argv.slice(2).map((word, i) => (i ? JSON.parse(word) : word));
 const host = "127.0.0.1";
 
 async function ioredis() {
   const Redis = require("ioredis");
   const db = (isCluster ? new Redis.Cluster([{ host, port }]) : new Redis(port, host)).on("error", () => {});
-  return { send: ([name, ...args]) => db[name.toLowerCase()](...args), ReplyError: Redis.ReplyError };
+  const send = ([name, ...args]) => db[name.toLowerCase()](...args);
+  const pipeline = (commands) => {
+    const results = db.pipeline(commands.map(([name, ...args]) => [name.toLowerCase(), ...args])).exec();
+    return commands.map((_, i) => results.then((all) => (all[i][0] ? Promise.reject(all[i][0]) : all[i][1])));
+  };
+  return { send, pipeline, ReplyError: Redis.ReplyError };
 }
 
 async function nodeRedis() {
@@ -16,13 +21,17 @@ async function nodeRedis() {
     if (words[0] == "FCALL") return db.fCall(words[1], { keys: [words[3]], arguments: words.slice(4) });
     return isCluster ? db.sendCommand(words[1], false, words) : db.sendCommand(words);
   };
-  return { send, ReplyError: ErrorReply };
+  // After a redirect, sendCommand would pass the calls of its other methods.
+  const pipeline = (commands) => commands.map((words) => (words[0] == "FCALL" ? send(words) : db[words[0]](...words.slice(1))));
+  return { send, pipeline, ReplyError: ErrorReply };
 }
 
 (async () => {
-  const { send, ReplyError } = await (library == "ioredis" ? ioredis() : nodeRedis());
+  const { send, pipeline, ReplyError } = await (library == "ioredis" ? ioredis() : nodeRedis());
   for await (const line of require("readline").createInterface({ input: process.stdin })) {
-    const reply = await send(line.split(" ")).catch((error) => (error instanceof ReplyError ? "" : "failed: ") + error.message);
-    console.log(String(reply ?? "").split("\n")[0]);
+    const commands = line.split("\t").map((command) => command.split(" "));
+    const calls = commands.length > 1 ? pipeline(commands) : commands.map(send);
+    const replies = await Promise.all(calls.map((call) => call.catch((error) => (error instanceof ReplyError ? "" : "failed: ") + error.message)));
+    console.log(replies.map((reply) => String(reply ?? "").split("\n")[0]).join("\t"));
   }
 })();
