@@ -196,6 +196,7 @@ An entry is as of the time when it was written. [The manual](../docs/README.md) 
 - [A stand-in for a group with no node left](stand-in.md)
 - [Lifting the bar after a redirect, without a timer](lifting-a-bar.md)
 - [Maps that a client edits](patched-maps.md)
+- [The libraries with all defaults](libraries-with-defaults.md)
 - [Making the first version faster](store-speed.md)
 - [Where its time goes](where-the-time-goes.md)
 - [What it did for each request that the hand-written store does not](against-the-peer.md)
