@@ -14,6 +14,6 @@ The way back [takes the same model](the-way-back-to-0-4-0-is-refused.md). `scrip
 
 - Each check with nodes was searched both ways as configured, at 0.15 of the effort. That gave the two false violations, above and on the other page.
 - 23 checks that are made of walks were searched forward at a tenth of the effort, 22 of them also at both other scales. None failed.
-- A longer search of `punctual.cfg` gave a third: a deposed leader says "outcome unknown" for a read that was not enabled, and the judge allows that only for writes. So the whole check may have more of them.
+- A longer search of `punctual.cfg` gave a third: a deposed leader says "outcome unknown" for a read that was not enabled, and the judge allowed that only for writes. In a mixed model it now allows both. So the whole check may have more of them.
 
 **Test.** `TestTheMixedModelsCrossTheLevelOfTheFixes`. `TestTheUpgradeAndTheWayBackPassTheirChecks` has the whole, and runs with `-upgrades`.

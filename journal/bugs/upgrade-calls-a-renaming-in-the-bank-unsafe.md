@@ -15,3 +15,5 @@ Both libraries get the new version's sample, and only the checks and properties 
 **Cost.** An edit of a machine is searched in two configurations, in place of about ninety. They get the whole effort if the library is unchanged.
 
 **Test.** `TestAMachineIsJudgedOnlyByChecksThatHoldOfIt`, which also has a change of the bank that must be found unsafe.
+
+The tester's script failed once more after that: the bank had gained a waiver that named `Free`, so the renamed design did not build. [The bank needs none now](the-banks-replicas-differ-in-an-upgrade.md).
