@@ -109,6 +109,9 @@ Judge(monitor, id, reply, session) ==
          [] reply = CrossSlot /\ SpansSlots(request) -> LinRefuse(monitor, id)
          [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE Returned(monitor, id, reply)
 
+(* In place of Judge, where no invariant reads the monitor's worlds. Each unknown outcome can double those. *)
+Unjudged(monitor, id, reply, session) == LinRefuse(monitor, id)
+
 RECURSIVE Abandoned(_, _, _)
 Abandoned(monitor, ids, session) ==
     IF ids = <<>> THEN monitor ELSE Abandoned(Unanswered(monitor, Head(ids), session), Tail(ids), session)
