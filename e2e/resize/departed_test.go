@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,6 +63,23 @@ func TestARepairEndsTheSecretByItself(t *testing.T) {
 	for _, name := range []string{"m3", "unused"} {
 		f.requireSaid(f.spawn(tool, "restart", "--dir", f.dir(name)).ends(2), "copy cluster.toml")
 	}
+}
+
+func TestARepairThatIsKilledStillEndsTheSecret(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, guardedGroup)
+	f.join("m4")
+	f.instep("set", "repair_after=3s").ends(0)
+	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGSTOP) // so the repair waits for its new host
+	f.cutPower("m3")
+	f.eventually("m1 has given m3's node away", func() bool {
+		_, err := os.Stat(f.open("m1").RenewalNote())
+		return err == nil
+	})
+	f.signal("m1", "tool", syscall.SIGKILL)
+	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
+	f.eventually("m3 is forgotten", func() bool { return f.open("m1").WasRemoved("m3") })
+	f.awaitNewSecret()
 }
 
 func TestARepairEndsTheSecretOnceASpareIsBack(t *testing.T) {

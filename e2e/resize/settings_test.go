@@ -57,6 +57,16 @@ func TestAHostStartsWithTheSettingsThatItsDiskHasLost(t *testing.T) {
 	}
 }
 
+func TestARestartRefusesAnEditThatWouldBeTakenBack(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, loneGroup)
+	f.instep("set", "old_disks=0").ends(0)
+	edited := f.open("m1")
+	f.must(edited.Assign("old_disks=1"))
+	f.must(edited.Save())
+	f.requireSaid(f.spawn(tool, "restart", "--machine", "m1", "--dir", f.dir("m1")).ends(2), "every machine must have old_disks=0")
+}
+
 func TestACopiedClusterFileTakesNoSettingBack(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, loneGroup+"\nold_disks = 0")

@@ -124,7 +124,7 @@ func (f *Folder) requireReclaimed(ctx context.Context, named []int) error {
 	}
 	s := f.Status(ctx)
 	leavesItOut := func(n deploy.Node) bool {
-		return !slices.Contains(named, n.ID) || s.Nodes[n.ID].term == 0 && s.Nodes[n.ID].progress == 0
+		return !slices.Contains(named, n.ID) || s.Nodes[n.ID].progress == 0
 	}
 	for _, host := range f.Pending() {
 		if !slices.ContainsFunc(f.rebuiltBeside(host, named), leavesItOut) || handover.HasReclaimed(ctx, f.admin, host) {

@@ -22,6 +22,8 @@ func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o Re
 		result, err = f.removeSilent(ctx, actor, silent, o)
 	} else if len(f.VotedOut()) > 0 {
 		return result, f.withdrawOwnVote(ctx)
+	} else if name, _ := os.ReadFile(f.RenewalNote()); len(f.HostsOf(string(name))) > 0 && len(f.NodesOf(string(name))) == 0 {
+		result, err = f.finishRepair(ctx, string(name), o)
 	}
 	if err != nil {
 		return nil, err
@@ -76,7 +78,7 @@ func (f *Folder) removeSilent(ctx context.Context, actor string, silent []string
 		return nil, err
 	}
 	f.spread(ctx)
-	if err := deploy.WriteFile(f.RenewalNote(), nil, 0o600); err != nil {
+	if err := deploy.WriteFile(f.RenewalNote(), []byte(o.Removed[0]), 0o600); err != nil {
 		o.Progress("the secret will not be renewed if this is interrupted: %v", err)
 	}
 	if len(f.Pending()) > 0 { // a resize would soon give up on a new host that has yet to start
@@ -84,6 +86,17 @@ func (f *Folder) removeSilent(ctx context.Context, actor string, silent []string
 			return nil, err
 		}
 	}
+	return f.resizeLocked(ctx, o)
+}
+
+// finishRepair takes up a repair that has given a machine's nodes to others, and has yet to forget that machine.
+func (f *Folder) finishRepair(ctx context.Context, name string, o ResizeOptions) (*Resized, error) {
+	unlock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	o.Removed = []string{name}
 	return f.resizeLocked(ctx, o)
 }
 

@@ -166,6 +166,10 @@ func (f *Folder) requireAnswers(failed map[int]error) error {
 // applyEdits comes before a restart of some hosts. It refuses a cluster file with edits that their machines' files lack,
 // since a host reads only its own. Otherwise it lets the checker follow the edits too.
 func (f *Folder) applyEdits(ctx context.Context, hosts []int) error {
+	if undone := f.Undone(f.versions().InForce(f.Wanted())); len(undone) > 0 && !f.Local() {
+		return fmt.Errorf("nothing was restarted, since every machine must have %s, which this folder's %s lacks\n"+
+			"    hint: change that with \"instep set --dir %s KEY=VALUE\"", strings.Join(undone.Assignments(), " "), deploy.FileName, f.Dir)
+	}
 	saved, _ := f.changeSettings(ctx, hosts, admin.SettingsChange{IsTrial: true}) // the restart deals with a silent host
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h int) bool { return saved[h] == nil })
 	for _, host := range hosts {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // DesignKey, in Wanted, has the hash of a version. The other keys are those of Settings.
@@ -70,15 +71,21 @@ var sharedKeys = []string{"old_disks", strictKey, "repair_after"}
 // undone is the Value of a change that a folder has noted, and no longer has. No setting takes it.
 const undone = "?"
 
-// DropUndone takes back the folder's note of each change of a shared key that is not among those in force, so that it is
-// found to have missed that. Its cluster file has then come from a folder that had.
-func (c *Cluster) DropUndone(inForce Wanted) error {
+// Undone gives the changes of shared keys that the folder has noted, and that are not among those in force.
+// Its cluster file has then been edited, or has come from a folder that missed them.
+func (c *Cluster) Undone(inForce Wanted) Wanted {
 	noted := c.Wanted()
-	dropped := Wanted{}
-	for _, key := range sharedKeys {
-		if change, isNoted := noted[key]; isNoted && change.Value != undone && inForce[key] != change {
-			dropped[key] = Change{change.Number - 1, undone}
-		}
+	maps.DeleteFunc(noted, func(key string, change Change) bool {
+		return !slices.Contains(sharedKeys, key) || change.Value == undone || inForce[key] == change
+	})
+	return noted
+}
+
+// DropUndone takes back the folder's notes of the Undone changes, so that it is found to have missed those.
+func (c *Cluster) DropUndone(inForce Wanted) error {
+	dropped := c.Undone(inForce)
+	for key, change := range dropped {
+		dropped[key] = Change{change.Number - 1, undone}
 	}
 	if len(dropped) == 0 {
 		return nil

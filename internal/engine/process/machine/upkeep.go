@@ -42,7 +42,7 @@ func (m Machine) catchUpWhenBehind(ctx context.Context, machine string, behind <
 	}
 }
 
-// RenewalNote is a file that says that a repair from this folder has yet to end the secret.
+// RenewalNote is a file that says that a repair from this folder has yet to end the secret. It names the machine.
 func (m Machine) RenewalNote() string { return filepath.Join(m.Dir, "run", "renew-secret") }
 
 // repairWhenSilent asks for the repair of the machines to which this one's hosts have had no working link for repair_after,
