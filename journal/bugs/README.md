@@ -4,8 +4,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 ## Open, wholly or in part
 
-- [Two old seals undo a `trust`](two-old-seals-undo-a-trust.md)
-- [A repair strands the last copy of a group's data](repair-strands-a-last-copy.md)
 - [A rolling restart failed node-redis's writes](restart-fails-node-redis-writes.md)
 - [ioredis waits for a paused leader](ioredis-waits-for-a-paused-leader.md)
 - [A host's fault soon after its checker's gave a gap](a-fault-after-its-checkers-gives-a-gap.md)
@@ -13,14 +11,11 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The verdict falls behind where hosts fill a machine](the-verdict-falls-behind-on-pinned-hosts.md)
 - [A resize at the peak stalls groups, and every verdict](a-resize-at-the-peak-stalls-groups.md)
 - [A replacement's letter is called unsent while the old machine runs on](a-replacements-letter-is-unsent-for-a-while.md)
-- [The audit of `resize` can take a group's majority](the-audit-of-resize-can-take-a-majority.md)
 - [A wiped follower did not catch up over a thin link](a-wiped-follower-is-slow-on-a-thin-link.md)
 - [Copies beyond their budget can leave a gap](copies-beyond-their-budget-leave-a-gap.md)
 - [A partition of over a minute left a gap for good](a-long-partition-leaves-a-gap.md)
-- [The checked way back to 0.4.0 is refused](the-way-back-to-0-4-0-is-refused.md)
 - [`trust` during the upgrade from 0.4.0 leaves a row out](trust-during-an-upgrade-leaves-a-row-out.md)
-- [A harmless constraint loses the founding](a-harmless-constraint-loses-the-founding.md)
-- [`trust` can leave a payer locked](trust-can-leave-a-payer-locked.md)
+- [`trust` could leave a payer locked, and a repeat paid twice](trust-can-leave-a-payer-locked.md)
 - [A real client's value can stop a plain design's node for good](a-real-clients-value-stops-a-node.md)
 - [A letter of over 64 MiB blocked a durable mailbox for good](large-letter-blocks-a-durable-mailbox.md)
 - [An old run of `trust` that was cut short makes a later one refuse](an-old-cut-trust-refuses-a-later-one.md)
@@ -29,35 +24,32 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A migration's rule on a large variable passes the memory budget](a-rule-reads-a-large-variable-whole.md)
 - [An upgrade holds whole programs in a host's memory](an-upgrade-holds-whole-programs.md)
 - [Reads of large values that a new leader has not seen stall its other clients](unseen-large-reads-stall-a-group.md)
-- [A scan of a machine's strings meets one that the trial put there](a-scan-meets-the-trials-string.md)
 - [A command that a user added kept a snapshot from ending](an-added-command-stalls-a-snapshot.md)
 - [One dead machine keeps a planned cluster from being founded](a-dead-machine-blocks-the-founding.md)
 - [A dead referee keeps a majority down after a reboot](a-dead-referee-keeps-a-majority-down.md)
-- [A library that loses its route to the leader while idle is not served](a-route-lost-while-idle.md)
 - [A machine's commands are inlined into very long methods](a-machine-is-inlined-into-long-methods.md)
-- [A key longer than its shape overwrote another row](a-key-longer-than-its-shape-overwrites-another-row.md)
 - [A library's key prefix sent money to another account](a-key-prefix-sends-a-transfer-to-another-account.md)
 - [A write doubles if the proxy is killed or paused](a-killed-proxy-doubles-a-write.md)
-- [`build` passed a message that writes in another slot](a-message-that-writes-in-another-slot-passes-the-gate.md)
 - [A pipeline behind a locked payer fills the gateway's window](a-pipeline-behind-a-locked-payer-fills-the-gateways-window.md)
-- [A pipeline's later debit passes a resent transfer that is queued](a-pipeline-passes-its-resent-queued-transfer.md)
-- [A queued debit takes other clients' covered debits into the queue (new in a5ed5cce)](a-queued-debit-holds-other-clients-covered-ones.md)
 - [A reader of a locked payer holds up its covered debits](a-reader-of-a-locked-payer-holds-up-its-covered-debits.md)
-- [A reboot in the founding leaves a cluster that does not serve, and `status` gives no advice](a-reboot-in-the-founding-leaves-a-cluster-that-never-serves.md)
-- [A removed machine fetched each new password](a-removed-machine-fetches-the-new-password.md)
-- [A command reads a string of another slot as absent](a-string-of-another-slot-reads-as-absent.md)
-- [A machine went back unnoticed by all the time in which it was cut off](an-old-disk-loses-all-of-a-partition-unnoticed.md)
-- [EXPIRE on a full store passes the memory budget](expire-on-a-full-store-passes-the-memory-budget.md)
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](failover-doubles-increments.md)
-- [Two old disks used their earlier `old_disks`, and the replicas then differed for good](old-settings-on-two-old-disks-split-the-replicas-for-good.md)
-- [One queued debit makes a healthy store refuse a pipeline's covered transfers (new in a5ed5cce)](one-queued-debit-refuses-a-pipelines-covered-ones.md)
-- [One session makes another's unsettled replies FORGOTTEN](one-session-makes-anothers-unsettled-replies-forgotten.md)
 - [phpredis took a read that timed out for a missing key](phpredis-reads-a-timeout-as-a-missing-key.md)
-- [Pipelined APPENDs keep a follower hollow](pipelined-appends-keep-a-follower-hollow.md)
-- [restore refuses a copy of the folder from before an upgrade (minor)](restore-refuses-an-earlier-copy-of-the-folder.md)
-- [The new tool cannot restore into a cluster of 0.5.0 (new in a5ed5cce)](the-new-tool-cannot-restore-into-0-5-0.md)
 - [A map with two nodes of one group can count it twice](two-masters-count-a-group-twice.md)
-- [A new timed command is called an edit](a-new-timed-command-is-called-an-edit.md)
+- [One wrong declaration stopped a group for good](a-changed-command-stops-a-group-for-good.md)
+- [A lone node's first disk passes while its former referees are silent](a-first-disk-passes-while-former-referees-are-silent.md)
+- [A folder that watches a repair keeps the ended secret](a-folder-that-watches-a-repair-keeps-the-ended-secret.md)
+- [A timeout in a second round trip gives each request the last one's reply](a-late-message-in-a-second-round-trip-passes.md)
+- [A client that numbers its requests is refused for a message that it drops](a-numbered-client-that-counts-tries-is-refused.md)
+- [A late message passes if the client takes a fresh one after it](a-second-round-trip-hides-a-late-message.md)
+- [An interrupted repair never ended the secret](an-interrupted-repair-never-ends-the-secret.md)
+- [An old disk that no copy went beyond passed as a lost tail](an-old-disk-looks-like-a-power-cut.md)
+- [ioredis can reorder a pipeline that is redirected](ioredis-reorders-a-redirected-pipeline.md)
+- [Flushes of over a second left writes unknown, and made elections long](slow-flushes-leave-writes-unknown.md)
+- [`split` refuses a right design whose model's client keeps its `conn`](split-refuses-any-client-that-keeps-its-conn.md)
+- [`trust` went without an offered last copy once the rebuilt node had a term](trust-ignores-the-last-copy-once-the-new-node-has-a-term.md)
+- [`Try` misses an error in a macro that reads an earlier part of its `||`](try-misses-a-macro-behind-a-simultaneous-assignment.md)
+- [`build` refuses a macro under `Try` that keeps a ghost](try-refuses-a-macro-that-keeps-a-ghost.md)
+- [If two nodes answer one message, requests get earlier ones' replies](two-mirrors-answer-one-message.md)
 
 ## Limits that no fix can remove
 
@@ -69,6 +61,62 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [A command took silence for the word that no machine had joined](a-command-goes-by-a-folder-that-nobody-confirmed.md)
+- [A copied cluster file took `old_disks` back for good](a-copied-cluster-file-takes-old-disks-back-for-good.md)
+- [A `DeleteOp` with a word that is no key passed the gate](a-deleteop-with-another-word-never-deletes.md)
+- [A file without shapes is read in any](a-file-without-shapes-is-read-in-any.md)
+- [On a full store, a pipeline read the payee from before its resent transfer](a-full-store-lets-a-pipeline-read-past-its-resent-transfer.md)
+- [A group was said to serve while it swept ended ids](a-group-is-said-to-serve-while-it-sweeps-ids.md)
+- [A harmless constraint loses the founding](a-harmless-constraint-loses-the-founding.md)
+- [A key longer than its shape overwrote another row](a-key-longer-than-its-shape-overwrites-another-row.md)
+- [A table whose key begins with an integer passed the gate](a-key-that-begins-with-an-integer-is-in-another-slot.md)
+- [A lone node's old disk went by its own `old_disks = 0`](a-lone-nodes-old-disk-goes-by-its-old-setting.md)
+- [go-redis sent a long pipeline again through the proxy](a-long-pipeline-is-resent-through-the-proxy.md)
+- [`build` passed a message that writes in another slot](a-message-that-writes-in-another-slot-passes-the-gate.md)
+- [A move forgot that a lone node had gone back](a-move-forgets-that-a-lone-node-went-back.md)
+- [A new timed command is called an edit](a-new-timed-command-is-called-an-edit.md)
+- [A machine that was paused or cut off took an ended password](a-paused-machine-takes-an-ended-password.md)
+- [A pipeline's later debit passes a resent transfer that is queued](a-pipeline-passes-its-resent-queued-transfer.md)
+- [A proxy that was paused through a resize lost the cluster](a-proxy-that-is-paused-through-a-resize-loses-the-cluster.md)
+- [A queued debit takes other clients' covered debits into the queue](a-queued-debit-holds-other-clients-covered-ones.md)
+- [A reboot in the founding left a cluster that never served](a-reboot-in-the-founding-leaves-a-cluster-that-never-serves.md)
+- [A removed machine fetched each new password](a-removed-machine-fetches-the-new-password.md)
+- [On a full store, a numbered repeat of a machine's own id got `OOM`](a-repeat-of-an-id-gets-oom-through-the-proxy.md)
+- [After one resend, each client got the reply to the request before its own](a-resent-request-gives-the-next-one-its-second-reply.md)
+- [`replace` took a host that was restarting for a dead one](a-restart-is-taken-for-a-death.md)
+- [`restart` took back an edit that raised `old_disks`](a-restart-takes-back-an-edit-that-raises-old-disks.md)
+- [A restore in an unfinished upgrade splits the replicas](a-restore-in-an-unfinished-upgrade-splits-the-replicas.md)
+- [A library that loses its route to the leader while idle was not served](a-route-lost-while-idle.md)
+- [A row under a long key made every backup unrestorable](a-row-under-a-long-key-makes-every-backup-unrestorable.md)
+- [A scan of a machine's strings meets one that the trial put there](a-scan-meets-the-trials-string.md)
+- [A command reads a string of another slot as absent](a-string-of-another-slot-reads-as-absent.md)
+- [A fee by the day of the week passed without `TimedOps`](a-weekday-fee-passes-without-timed-ops.md)
+- [An abandoned repair later removed a healthy machine](an-abandoned-repair-later-removes-a-healthy-machine.md)
+- [`check` failed on an assertion about a name of a `LET`](an-assertion-loses-its-let.md)
+- [A machine went back unnoticed by all the time in which it was cut off](an-old-disk-loses-all-of-a-partition-unnoticed.md)
+- [An upgrade drops an op while alarms are still set](an-op-is-dropped-while-alarms-are-set.md)
+- [`chaos` could pass a design that drops requests](chaos-passes-if-the-machine-stalls-through-the-calm.md)
+- [Eight added commands reach the level of the fixes](eight-commands-reach-the-level-of-the-fixes.md)
+- [EXPIRE on a full store passes the memory budget](expire-on-a-full-store-passes-the-memory-budget.md)
+- [`join` said that a removed machine was in the cluster](join-says-a-removed-machine-is-in-the-cluster.md)
+- [`simulate`, `chaos` and `judge` passed replies that they could not follow](judge-passes-what-it-cannot-follow.md)
+- [Two old disks used their earlier `old_disks`, and the replicas then differed for good](old-settings-on-two-old-disks-split-the-replicas-for-good.md)
+- [One queued debit makes a healthy store refuse a pipeline's covered transfers](one-queued-debit-refuses-a-pipelines-covered-ones.md)
+- [One session makes another's unsettled replies FORGOTTEN](one-session-makes-anothers-unsettled-replies-forgotten.md)
+- [Pipelined APPENDs keep a follower hollow](pipelined-appends-keep-a-follower-hollow.md)
+- [`restore` refuses a copy of the folder from before an upgrade](restore-refuses-an-earlier-copy-of-the-folder.md)
+- [`simulate` failed a right machine that answers `Pending`](simulate-calls-a-resolved-reply-not-linearizable.md)
+- [`simulate` failed the store at its first transfer between slots](simulate-fails-the-stock-store-at-a-transfer.md)
+- [Suspicions about the compiler and the gate](suspicions-about-the-compiler.md)
+- [The audit of `resize` can take a group's majority](the-audit-of-resize-can-take-a-majority.md)
+- [The bank's replicas differ in an upgrade from 0.5.0](the-banks-replicas-differ-in-an-upgrade.md)
+- [The checked upgrade from 0.5.0 is not judged](the-checked-upgrade-from-0-5-0-is-not-judged.md)
+- [The new tool cannot restore into a cluster of 0.5.0](the-new-tool-cannot-restore-into-0-5-0.md)
+- [The checked way back to 0.4.0 is refused](the-way-back-to-0-4-0-is-refused.md)
+- [`Try` did not contain an error in a design's own macro](try-does-not-contain-an-error-in-an-own-macro.md)
+- [Two old seals undo a `trust`](two-old-seals-undo-a-trust.md)
+- [Two seconds of wrong clocks left a group's time ahead for good](two-seconds-of-wrong-clocks-stop-payments-for-a-month.md)
+- [`Urgent` made `split` refuse a legal history](urgent-makes-split-refuse-a-legal-history.md)
 - [`status` passed a forged letter between two checkers](status-passes-a-letter-between-two-checkers.md)
 - [A node that died before an upgrade excused invariants for good](a-dead-node-excuses-invariants-for-good.md)
 - [A test gave 30 seconds to a checker that gives way to all else](a-test-timed-a-checker-that-gives-way.md)
@@ -289,7 +337,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Model checking
 
-- [One wrong declaration stopped a group for good](a-changed-command-stops-a-group-for-good.md)
 - [The gate passes a link's macro that goes wrong only beyond its trials](a-macro-goes-wrong-beyond-its-trials.md)
 - [In the model, a send opened a broken connection again](a-send-reopens-a-broken-connection.md)
 - [`build` refuses a right lossy macro with many choices, or is slow on it](a-bounded-lossy-macro-is-refused-or-slow.md)
@@ -466,12 +513,10 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [A resize left the proxy, and another resize, with old addresses](a-resize-leaves-the-proxy-and-another-resize-behind.md)
 - [A reply of mixed kinds reached Redis clients as an array](../plain-clients.md#an-independent-trial)
 - [One client's error made the proxy double other clients' writes](a-writes-error-ends-the-proxys-session.md)
-- [With their defaults, go-redis and ioredis apply increments twice in a failover](failover-doubles-increments.md) (through the proxy)
 - [A rolling restart doubled increments of redis-py's asyncio client](restart-doubles-async-redis-py-writes.md) (through the proxy)
 - [redis-py's asyncio client doubles writes if the gateway does not recognise it](an-unrecognised-asyncio-client-doubles-writes.md) (through the proxy)
 - [Threads that share a redis-py client reorder its pipelines](threads-reorder-a-redis-py-pipeline.md) (through the proxy)
 - [A pipeline that pauses while the lead moves is redirected two ways](a-pause-splits-a-pipeline.md) (through the proxy)
-- [A map with two nodes of one group can count it twice](two-masters-count-a-group-twice.md) (through the proxy)
 - [`redis-cli` got ports as text](replica-port-as-text.md)
 - [A JSON client that closed its half behind 1,024 requests kept its lock](a-half-closed-client-keeps-its-lock.md)
 - [A lull doubled later writes to groups whose lead never moved](a-lull-doubles-fast-writes-of-other-groups.md)
@@ -509,7 +554,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [After a partition, a checker kept a false gap, or dropped a true one](checkers-after-a-partition.md)
 - [A brief stall hides a broken invariant](a-brief-stall-hides-a-broken-invariant.md)
 - [A short copy meets later checkpoints, and a right run fails](a-short-copy-meets-later-checkpoints.md)
-- [An old disk that no copy went beyond passed as a lost tail](an-old-disk-looks-like-a-power-cut.md)
 - [A disk that came back gave a false gap](a-disk-that-comes-back-gives-a-false-gap.md)
 - [After a fast clock, `verify` did not wait for the checkers](a-fast-clock-makes-verify-pass-unchecked-events.md)
 - [A fence's answer hid a broken invariant](a-fences-answer-hides-a-broken-invariant.md)
@@ -790,7 +834,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [`build` passed a store whose snapshots left a variable out](snapshots-leave-a-variable-out.md)
 - [`verify` fails a simulated run of the store at a leader's early state](a-simulated-run-fails-at-a-stale-leader.md)
 - [`ONCE` takes `SESSION.OPEN`, but does not remember its id](once-does-not-cover-a-sessions-opening.md)
-- [Flushes of over a second left writes unknown, and made elections long](slow-flushes-leave-writes-unknown.md)
 
 ### Simulation, load and benchmarks
 
