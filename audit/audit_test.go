@@ -222,7 +222,11 @@ func (r *trial) tally(ops ...op) {
 
 func (c *cluster) mustVerify(fits func(verdict) bool, options ...string) {
 	c.t.Helper()
-	v := c.verify(options...)
+	c.mustFit(c.verify(options...), fits)
+}
+
+func (c *cluster) mustFit(v verdict, fits func(verdict) bool) {
+	c.t.Helper()
 	if c.t.Logf("verify: %s on %d events, with %d gaps and %d lost tails", v.Result, v.Events, len(v.Gaps), len(v.LostTails)); !fits(v) {
 		c.t.Errorf("verify exited with %d: %s", v.code, v.text)
 	}

@@ -400,6 +400,8 @@ func (c *cluster) awaitWhole(after string) []node {
 
 // job is a command that runs beside the test.
 type job struct {
+	patience time.Duration // after which it counts as hung, if that is not five minutes
+
 	cmd  *exec.Cmd
 	out  bytes.Buffer
 	done chan struct{}
@@ -431,10 +433,11 @@ func (j *job) running() bool {
 
 // wait decodes the job's JSON into result, and returns its exit code.
 func (j *job) wait(t *testing.T, result any) int {
+	patience := cmp.Or(j.patience, 5*time.Minute)
 	select {
 	case <-j.done:
-	case <-time.After(5 * time.Minute):
-		t.Fatalf("%v has not ended after five minutes", j.cmd.Args)
+	case <-time.After(patience):
+		t.Fatalf("%v has not ended after %v", j.cmd.Args, patience)
 	}
 	code := j.cmd.ProcessState.ExitCode()
 	if err := json.Unmarshal(j.out.Bytes(), result); err != nil {

@@ -108,7 +108,9 @@ func TestRollingFromLastRelease(t *testing.T) {
 	b.settle()
 	m.settle()
 	r.conclude()
-	r.mustVerify(passes, "--lost=-1", "--replay")
+	replay := r.startVerify("--lost=-1", "--replay")
+	replay.patience = 20 * time.Minute // Millions of steps, each with the invariants, take minutes of one core.
+	r.mustFit(replay.verdict(t), passes)
 	r.allBootsIntact()
 }
 
