@@ -29,7 +29,7 @@ var numbering = []Plant{
 	},
 	{
 		Name:   "resend-is-refused-outside-the-log",
-		Edits:  []Edit{{"refusal)) { GatherInSession(r, refused);", "refusal)) { QueueRead(r, refused, behind, round + 1);"}},
+		Edits:  []Edit{{"refusal)) { GatherInSession(r, other);", "refusal)) { QueueRead(r, other, behind, round + 1);"}},
 		Config: "ending.cfg",
 	},
 	{
