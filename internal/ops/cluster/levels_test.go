@@ -12,6 +12,7 @@ import (
 )
 
 func TestAChangeKeepsTheCommandsThatItsLevelLeavesOn(t *testing.T) {
+	t.Parallel()
 	compiled := func(design *project.Project, edition string) *version {
 		design.Constants["Edition"] = edition
 		design.Constants["SessionEdition"] = edition

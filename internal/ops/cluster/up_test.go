@@ -67,6 +67,7 @@ func expect(t *testing.T, client *redis.ClusterClient, command, want string) {
 }
 
 func TestTheStoreServesStockClients(t *testing.T) {
+	t.Parallel()
 	for layout, processes := range map[deploy.Layout]int{deploy.NodeLayout: 15, deploy.HostLayout: 5} {
 		t.Run(string(layout), func(t *testing.T) {
 			f, o := store(t, deploy.Plan{Groups: 3, Layout: layout})
@@ -178,6 +179,7 @@ func TestARollingRestartCostsNoErrors(t *testing.T) {
 
 // Between two leaders a node holds requests that it will never run. It must say so before it stops.
 func TestARestartAnswersWhatAFollowerHolds(t *testing.T) {
+	t.Parallel()
 	f, _ := store(t, deploy.Plan{Replicas: 3})
 	nodes := f.Status(t.Context()).Nodes
 	left := slices.IndexFunc(nodes, func(n Node) bool { return n.Role != RoleLeader })
@@ -197,6 +199,7 @@ func TestARestartAnswersWhatAFollowerHolds(t *testing.T) {
 }
 
 func TestALiveMachineHandsOverBeforeItIsReplaced(t *testing.T) {
+	t.Parallel()
 	plan := deploy.Plan{Replicas: 3, Port: porttest.Reserve(t)}
 	for m := range 3 {
 		plan.Machines = append(plan.Machines, deploy.Machine{Name: fmt.Sprint("m", m), Address: loopback()})
@@ -219,6 +222,7 @@ func TestALiveMachineHandsOverBeforeItIsReplaced(t *testing.T) {
 }
 
 func TestTrustOpensAGroupThatCannotGather(t *testing.T) {
+	t.Parallel()
 	f, _ := store(t, deploy.Plan{Replicas: 3})
 	expect(t, connect(t, f), "set k v", "OK")
 	if err := f.Trust(t.Context(), []int{1}); err == nil {
@@ -236,6 +240,7 @@ func TestTrustOpensAGroupThatCannotGather(t *testing.T) {
 }
 
 func TestAChangedDesignTakesOverTheData(t *testing.T) {
+	t.Parallel()
 	f, o := store(t, deploy.Plan{Replicas: 3})
 	expect(t, connect(t, f), "set k v", "OK")
 	changed := t.TempDir()
