@@ -170,7 +170,7 @@ func TestRollingFromFourthRelease(t *testing.T) {
 		missed := pick(r.all()...)
 		r.kill(missed)
 		var result struct{ Result string }
-		j := r.launch("upgrade", design, "--unchecked", "--timeout", "20s")
+		j := r.launch("upgrade", design, "--unchecked", "--timeout", "10s")
 		if j.wait(t, &result) != 3 {
 			t.Fatalf("with a machine down, upgrade did not exit with 3: %s", &j.out)
 		}

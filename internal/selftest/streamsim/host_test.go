@@ -17,7 +17,7 @@ import (
 const (
 	retain      = 1 << 20
 	stepEvery   = 5 * time.Millisecond
-	longestTick = 150 * time.Millisecond // a real host that sends messages ticks every 50 ms or sooner
+	longestTick = 200 * time.Millisecond // a real host ticks within that, even after it has been idle
 	eventSize   = 12 << 10
 	stateSize   = 100 << 10
 )
