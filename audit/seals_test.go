@@ -236,7 +236,10 @@ func TestOneOldSealDoesNotUndoATrust(t *testing.T) {
 
 func TestTwoOldSealsDoNotUndoATrust(t *testing.T) {
 	r := trustThenGoBack(t, 0, 1)
-	r.bar(r.all(), func() { r.startAndBoot(0, 1, 3, 4) })
+	r.bar(r.all(), func() {
+		r.startAndBoot(0, 1, 3, 4)
+		r.load.served(r.on(r.all()), time.Minute) // hosts that wait for referees ask again and again
+	})
 	r.conclude()
 }
 

@@ -34,5 +34,5 @@ The finder's script for [the doubts of sealed hosts](trust-of-sealed-hosts-lists
 
 **Left.** A machine that was replaced, and then returns beside two disks from before that, is [a third old disk](trust-loses-writes-on-an-earlier-store.md).
 
-**Tests.** `TestTwoOldSealsDoNotUndoATrust` in the audit trusts three hosts beside as few others as the tool allows. `TestTrustOpensAGroupThatWaitsForReferees` has the refusal, and the way by `old_disks`.
+**Tests.** `TestTwoOldSealsDoNotUndoATrust` in the audit trusts three hosts beside as few others as the tool allows, and gives a wrong opening a minute. For a while it gave only 1.8 s, which was too weak. `TestTrustOpensAGroupThatWaitsForReferees` has the refusal, and the way by `old_disks`.
 In `sealmodel` the flaw `waived` is the old rule, and broke 1 walk of 40,000. The audit's fault "all reboot, and three are trusted" now starts a fourth host on an empty disk.
