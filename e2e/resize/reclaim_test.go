@@ -104,6 +104,16 @@ func (f *fleet) keptFolder() string {
 	return filepath.Join(f.open("m1").DataDir(0), fmt.Sprint("kept-for-", newHost))
 }
 
+func (f *fleet) awaitKept() {
+	f.eventually("m1 offers its copy", func() bool {
+		tool := f.open("tool")
+		client, err := admin.NewClient(tool.Cluster)
+		f.must(err)
+		_, err = handover.Kept(f.Context(), client, tool.Hosts[newHost])
+		return err == nil
+	})
+}
+
 // recoverFromM1 does what status advises.
 func (f *fleet) recoverFromM1() {
 	f.requireSaid(fmt.Sprint(f.status().Outages), lastCopyAt)
@@ -132,13 +142,7 @@ func TestARepairedMachineThatReturnsWithTheLastCopyCanBeTrusted(t *testing.T) {
 			f.start("m1")
 			f.requireSaid(f.instep("reclaim", "--host", "4").ends(2), "--accept-loss")
 			f.requireSaid(f.instep("reclaim", "--host", "1", "--accept-loss").ends(2), "host 1 is not being rebuilt")
-			f.eventually("m1 offers its copy", func() bool {
-				tool := f.open("tool")
-				client, err := admin.NewClient(tool.Cluster)
-				f.must(err)
-				_, err = handover.Kept(t.Context(), client, tool.Hosts[newHost])
-				return err == nil
-			})
+			f.awaitKept()
 			f.requireSaid(f.instep("trust", "--accept-loss", "1", "2").ends(2), "to give that copy up, stop machine m1")
 			f.recoverFromM1()
 			f.instep("resize").ends(0)
@@ -146,6 +150,36 @@ func TestARepairedMachineThatReturnsWithTheLastCopyCanBeTrusted(t *testing.T) {
 				t.Fatal(value)
 			}
 		})
+	}
+}
+
+// The new node stands for the copy only if its log began as that, however much it has been sent.
+func TestATrustOfARebuiltNodeAsksForTheRemovedMachinesCopy(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, loneGroup)
+	f.ask("set", "k", "early")
+	f.strand()
+	f.instep("trust", "--accept-loss", "1", "2").ends(0) // m1 is off
+	f.ask("set", "other", "late")
+	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
+	f.awaitWhole()
+	f.cutPower("m4")
+	f.wipeOthers()
+	f.start("m4")
+	f.start("m1")
+	f.awaitKept()
+	f.eventually("the new node waits", func() bool { return f.status().Nodes[0].Unsure })
+	f.requireSaid(f.instep("trust", "--accept-loss", "0", "1").ends(2), "to give that copy up, stop machine m1")
+
+	f.cutPower("m4")
+	data := f.open("m4").DataDir(newHost)
+	f.must(os.RemoveAll(data))
+	f.must(os.CopyFS(data, os.DirFS(f.keptFolder())), os.WriteFile(filepath.Join(data, "start-blank"), nil, 0o600))
+	f.start("m4")
+	f.eventually("it runs on a copy that was put there by hand", func() bool { return f.status().Nodes[0].Unsure })
+	f.instep("trust", "--accept-loss", "0", "1").ends(0)
+	if value := f.ask("get", "k"); value != "early" {
+		t.Fatal(value)
 	}
 }
 

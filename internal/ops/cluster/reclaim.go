@@ -116,26 +116,27 @@ func (f *Folder) rebuiltBeside(host int, named []int) []deploy.Node {
 	return slices.DeleteFunc(f.NodesOn(host), func(n deploy.Node) bool { return !f.isRebuilt(n.ID) || !slices.ContainsFunc(f.Group(n.Group), isNamed) })
 }
 
-// requireReclaimed refuses to trust some nodes while a removed machine offers a copy of their group's data that has not been fetched.
-// A named node that has been given data in another way stands for the copy.
+// requireReclaimed refuses to trust some nodes while a removed machine offers a copy of their group's data that the new host has not started on.
+// Nothing shows how far that copy goes, so no other node stands for it.
 func (f *Folder) requireReclaimed(ctx context.Context, named []int) error {
-	if len(f.Pending()) == 0 {
-		return nil
-	}
-	s := f.Status(ctx)
-	leavesItOut := func(n deploy.Node) bool {
-		return !slices.Contains(named, n.ID) || s.Nodes[n.ID].progress == 0
-	}
 	for _, host := range f.Pending() {
-		if !slices.ContainsFunc(f.rebuiltBeside(host, named), leavesItOut) || handover.HasReclaimed(ctx, f.admin, host) {
+		if len(f.rebuiltBeside(host, named)) == 0 || handover.HasReclaimed(ctx, f.admin, host) {
 			continue
 		}
 		f.spread(ctx) // the parent sets the copy aside when it hears of the move
-		if f.awaitKept(ctx, f.Hosts[host]) == nil {
+		if f.awaitKept(ctx, f.Hosts[host]) == nil && !f.beganAsKept(ctx, host) {
 			return refuseTrust("%s\n    hint: to give that copy up, stop machine %s", f.lastCopy(host, false), f.Hosts[f.Hosts[host].Parent].Machine)
 		}
 	}
 	return ctx.Err()
+}
+
+// beganAsKept reports whether a host runs its nodes on a log that began as its parent's copy. They then show what that holds.
+func (f *Folder) beganAsKept(ctx context.Context, host int) bool {
+	ctx, cancel := context.WithTimeout(ctx, lostAfter)
+	defer cancel()
+	kept, err := handover.Kept(ctx, f.admin, f.Hosts[host])
+	return err == nil && f.ask(ctx, host).report != nil && handover.BeganAs(ctx, f.admin, host, kept)
 }
 
 // requireFullest refuses to trust a group without its fullest node, if one of them may run on a reclaimed copy.

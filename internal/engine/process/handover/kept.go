@@ -156,6 +156,14 @@ func HasReclaimed(ctx context.Context, client *admin.Client, host int) bool {
 	return err == nil
 }
 
+// BeganAs reports whether a host's log goes on from a kept copy, as it does if an operator has put that in its folder.
+// One that began on an empty disk may lack what the copy has, however much it has been sent since.
+func BeganAs(ctx context.Context, client *admin.Client, host int, kept fs.FS) bool {
+	own, unread := record.List(dataOf(ctx, client, host))
+	copied, err := record.List(kept)
+	return errors.Join(unread, err) == nil && len(own.Segments) > 0 && len(copied.Segments) > 0 && own.Segments[0].Log == copied.Segments[0].Log
+}
+
 func dataOf(ctx context.Context, client *admin.Client, host int) fs.FS {
 	return mirror.DataOf(mirror.FilesAt(ctx, client, []int{host}), host)
 }
