@@ -57,14 +57,29 @@ func TestAHostStartsWithTheSettingsThatItsDiskHasLost(t *testing.T) {
 	}
 }
 
-func TestARestartRefusesAnEditThatWouldBeTakenBack(t *testing.T) {
+func TestAnEditIsTakenBackOnlyIfItIsLessSafe(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, loneGroup)
+	f.instep("set", "old_disks=0", "strict_writes=libraries").ends(0)
+	edit := func(assignments ...string) *cluster.Folder {
+		edited := f.open("m1")
+		f.must(edited.Assign(assignments...))
+		f.must(edited.Save())
+		return edited
+	}
+	edit("strict_writes=false")
+	f.requireSaid(f.spawn(tool, "restart", "--machine", "m1", "--dir", f.dir("m1")).ends(2), "every machine must have strict_writes=libraries")
+
+	f.cutPower("m1")
+	edited := edit("old_disks=1", "strict_writes=true")
+	f.start("m1")
+	if f.awaitWhole(); f.open("m1").Settings != edited.Settings {
+		t.Errorf("m1 has %+v", f.open("m1").Settings)
+	}
 	f.instep("set", "old_disks=0").ends(0)
-	edited := f.open("m1")
-	f.must(edited.Assign("old_disks=1"))
-	f.must(edited.Save())
-	f.requireSaid(f.spawn(tool, "restart", "--machine", "m1", "--dir", f.dir("m1")).ends(2), "every machine must have old_disks=0")
+	if has := f.open("m1").OldDisks; has != "0" {
+		t.Errorf("after a later set, m1 has old_disks = %s", has)
+	}
 }
 
 func TestACopiedClusterFileTakesNoSettingBack(t *testing.T) {

@@ -12,4 +12,4 @@
 
 **Test.** `TestACopiedClusterFileTakesNoSettingBack`.
 
-**Cost.** Once `set` has given one of those three keys a value, an edit of one machine's file does not last. Budgets may still differ by machine, so a copied file still takes those back.
+**Cost.** Once `set` has given one of those three keys a value, an edit of one machine's file does not last, unless [it is safer](a-restart-takes-back-an-edit-that-raises-old-disks.md). Budgets may still differ by machine, so a copied file still takes those back.

@@ -6,8 +6,10 @@
 
 **Cause.** A host cannot tell an edit from a copied file, and takes the value that `set` last gave.
 
-**Fix.** `restart` refuses a file that lacks that value, and names `set`.
+**A first fix** had `restart` refuse a file that lacks that value. A host that was restarted by other means still took the edit back, with one line in its messages.
 
-**Left.** A host that is restarted by other means still takes the edit back, with a line in its messages. The manual says that a higher value protects only once `set` has exited with 0.
+**Fix.** It need not tell the two apart if the file's value is the safer one: a higher `old_disks`, or a stricter `strict_writes`. That stays, until the next `set`. `restart` refuses any other edit of those keys or of `repair_after`.
 
-**Test.** `TestARestartRefusesAnEditThatWouldBeTakenBack`.
+**Cost.** A copied file can bring such a value back after `set` has relaxed it. That machine then waits for more nodes, or refuses more writes, until `set` is run again.
+
+**Test.** `TestAnEditIsTakenBackOnlyIfItIsLessSafe`.

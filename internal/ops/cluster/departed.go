@@ -10,10 +10,7 @@ import (
 // RequireDepartedErased follows a Set of some assignments. A machine that has left keeps its old_disks and its list of hosts,
 // and so does a disk that goes back. If they can make a majority, the new value holds only once the former have no disks.
 func (f *Folder) RequireDepartedErased(assignments []string) error {
-	count, isSet := f.OldDisks.Value()
-	if !isSet {
-		count = f.MostOldDisks()
-	}
+	count := f.OldDisksOf(f.OldDisks)
 	if _, isAssigned := valuesOf(assignments)["old_disks"]; !isAssigned || count == 0 {
 		return nil
 	}

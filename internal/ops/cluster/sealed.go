@@ -39,10 +39,7 @@ func (s *Status) unsealed(sealed []int) *Status {
 // requireReferees refuses a group with a host whose start too few peers could hear of, in any of its groups. It would open no links,
 // since old copies of its disk and of one peer's could otherwise serve with the absent hosts, and undo what is confirmed from now on.
 func (f *Folder) requireReferees(s *Status, group []Node) error {
-	oldDisks, isSet := f.OldDisks.Value()
-	if !isSet {
-		oldDisks = f.MostOldDisks()
-	}
+	oldDisks := f.OldDisksOf(f.OldDisks)
 	for _, n := range group {
 		if report := s.reports[n.Host]; report == nil || report.Unlinked == "" || !freshness.UsesSeals(f.Cluster) {
 			continue

@@ -180,6 +180,14 @@ func (s Settings) validate() error {
 // MostOldDisks is the highest value of OldDisks, and its default.
 func (c *Cluster) MostOldDisks() int64 { return int64(c.Replicas-1) / 2 }
 
+// OldDisksOf is how many old disks a value of OldDisks allows for.
+func (c *Cluster) OldDisksOf(setting Count) int64 {
+	if count, isSet := setting.Value(); isSet {
+		return count
+	}
+	return c.MostOldDisks()
+}
+
 // Admits refuses settings that do not fit the cluster.
 func (c *Cluster) Admits(s Settings) error {
 	if s.PreferZone != "" && !slices.ContainsFunc(c.Hosts, func(h Host) bool { return h.Zone == s.PreferZone }) {

@@ -72,13 +72,25 @@ var sharedKeys = []string{"old_disks", strictKey, "repair_after"}
 const undone = "?"
 
 // Undone gives the changes of shared keys that the folder has noted, and that are not among those in force.
-// Its cluster file has then been edited, or has come from a folder that missed them.
+// Its cluster file has then been edited, or has come from a folder that missed them. A safer value may stay either way.
 func (c *Cluster) Undone(inForce Wanted) Wanted {
 	noted := c.Wanted()
 	maps.DeleteFunc(noted, func(key string, change Change) bool {
-		return !slices.Contains(sharedKeys, key) || change.Value == undone || inForce[key] == change
+		return !slices.Contains(sharedKeys, key) || change.Value == undone || inForce[key] == change || c.isSaferThan(key, change.Value)
 	})
 	return noted
+}
+
+// isSaferThan reports whether the cluster file's value of a key guards against all that another value does.
+func (c *Cluster) isSaferThan(key, value string) bool {
+	own := c.Current().Settings
+	switch key {
+	case "old_disks":
+		return c.OldDisksOf(own.OldDisks) >= c.OldDisksOf(Count(value))
+	case strictKey:
+		return own.StrictWrites || own.StrictLibraries && value == "false"
+	}
+	return false
 }
 
 // DropUndone takes back the folder's notes of the Undone changes, so that it is found to have missed those.
