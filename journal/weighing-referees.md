@@ -30,8 +30,8 @@ With two machines, the death of one stops the other's writes.
 
 ## What the model leaves out
 
-Its referees keep their disks, and none comes back after it has been replaced. A disk from before any referee had heard of it waits for no former referee, so it can pass if all who had heard have since been replaced by joins or moves. With such disks let in, 573 walks of 5,000 failed.
-It is [open](bugs/a-first-disk-passes-while-former-referees-are-silent.md).
+Its referees keep their disks, and none comes back after it has been replaced.
+Disks from before any referee had heard of the node were left out at first, and [broke the rule](bugs/a-first-disk-passes-while-former-referees-are-silent.md).
 
 ## What no rule can see
 

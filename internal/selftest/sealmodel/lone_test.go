@@ -16,10 +16,11 @@ import (
 type loneFlaw int
 
 const (
-	whole     loneFlaw = iota
-	unheard            // outputs wait for no referee
-	noContest          // a referee does not note a start
-	noOthers           // former referees are not asked
+	whole        loneFlaw = iota
+	unheard               // outputs wait for no referee
+	noContest             // a referee does not note a start
+	noOthers              // former referees are not asked
+	unheardIsNew          // any disk that knows of no referee may be a new host's
 )
 
 type loneDisk struct {
@@ -79,6 +80,9 @@ func (l *lone) ask(referee int) {
 
 func (l *lone) decide() {
 	e := evidence.Log{Panels: l.panels(), Said: l.said, HasWitness: l.on.hasWitness, IsNoted: l.isNoted, WasHeard: l.on.wasHeard}
+	// Once machines have joined, only an empty disk may be a new host's. That is the rule for a replacement, and a founder's is stricter.
+	hasRun := l.on.log > 0 || l.on.hasWitness
+	e.WasHeard = e.WasHeard || len(l.keepers) > len(l.referees) && hasRun && l.flaw != unheardIsNew
 	for other := range l.keepers {
 		if !slices.Contains(l.referees, other) && l.flaw != noOthers {
 			e.Others = append(e.Others, other)
@@ -160,12 +164,7 @@ func walkAlone(f loneFlaw, replicas int) (failures, served int64) {
 		for referee := range l.keepers {
 			l.referees = append(l.referees, referee)
 		}
-		// A disk from before any referee had heard of it waits for no former ones, so machines join only after that.
-		if l.mayChange = replicas == 1 && seed%2 == 0; l.mayChange {
-			l.parents, l.keepers[0].log = append(l.parents, 0), 1
-			l.computers[0].loneDisk = loneDisk{1, true}
-			l.computers[1].loneDisk, l.snapshots[0] = l.computers[0].loneDisk, l.computers[0].loneDisk
-		}
+		l.mayChange = replicas == 1 && seed%2 == 0
 		for range steps {
 			if !l.step() {
 				failures++
@@ -189,7 +188,7 @@ func TestANodeWithoutAWitnessLosesNothingThatItHasConfirmed(t *testing.T) {
 }
 
 func TestEachWeakerRuleForSuchANodeFails(t *testing.T) {
-	flaws := map[string]loneFlaw{"unheard": unheard, "noContest": noContest, "noOthers": noOthers}
+	flaws := map[string]loneFlaw{"unheard": unheard, "noContest": noContest, "noOthers": noOthers, "unheardIsNew": unheardIsNew}
 	for _, name := range slices.Sorted(maps.Keys(flaws)) {
 		failures, _ := walkAlone(flaws[name], 1)
 		if t.Logf("%s: %d of %d walks fail", name, failures, *walks/2); failures == 0 {

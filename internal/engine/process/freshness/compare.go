@@ -60,7 +60,8 @@ func (h Host) Compare(packs bool) (*Comparison, error) {
 	}
 	_, missing := os.Stat(h.withData(heardNote))
 	forgone, err := readIfAny(h.withData(forgoneNote))
-	c.evidence.WasHeard, c.forgone = missing == nil, strings.Fields(string(forgone))
+	c.evidence.WasHeard = missing == nil || h.mayBeForgotten()
+	c.forgone = strings.Fields(string(forgone))
 	return c, err
 }
 

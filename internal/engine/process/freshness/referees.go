@@ -82,6 +82,15 @@ func (h Host) HasRefereesOf(other *deploy.Cluster) bool {
 // hasChanged reports whether a machine has ever joined, or a node moved.
 func hasChanged(c *deploy.Cluster) bool { return len(c.ShareRows) > 0 }
 
+// mayBeForgotten reports whether the host may have been heard only by referees that it no longer has, and so must not pass for a new one.
+// A fork is new until its move has ended. So may be a replacement on an empty disk, if every host that could know better can be asked.
+func (h Host) mayBeForgotten() bool {
+	m := h.Machine
+	own := m.Hosts[h.ID]
+	mayBeNew := own.IsPending() || own.Generation > 1 && !m.HasRun(h.ID) && len(m.HostIDs()) == len(m.Hosts)
+	return hasChanged(m.Cluster) && !mayBeNew
+}
+
 func nodesOn(c *deploy.Cluster, host int) (ids []int) {
 	for _, n := range c.NodesOn(host) {
 		ids = append(ids, n.ID)

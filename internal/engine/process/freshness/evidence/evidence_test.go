@@ -1,12 +1,9 @@
 package evidence
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
-
-	"instep/internal/selftest/known"
 )
 
 // eachHearing gives every way in which some hosts are silent, or give one of some answers.
@@ -126,11 +123,12 @@ func TestAStartIsKnownToOneMoreVoucherThanCanGoBack(t *testing.T) {
 // Hosts 0 and 1 have become a lone node's referees, and 2 has been one.
 func TestAFirstDiskWaitsForItsFormerReferees(t *testing.T) {
 	e := Log{Panels: [][]int{{0}, {1}}, Others: []int{2}, Said: map[int]Testimony{0: {Booted: true}, 1: {Booted: true}}, IsNoted: true}
-	var wrong error
-	if e.Verdict() == Intact {
-		wrong = errors.New("it passes while the only host that could know better is silent")
+	if e.Verdict() != Undecided {
+		t.Error("it does not wait for the only host that could know better")
 	}
-	known.Issue(t, "a-first-disk-passes-while-former-referees-are-silent", wrong)
+	if e.Said[2] = (Testimony{Booted: true}); e.Verdict() != Intact {
+		t.Error("a host that nobody has heard of does not start")
+	}
 }
 
 func TestADisksOwnPromiseNeedsARefereeThatHasItToo(t *testing.T) {

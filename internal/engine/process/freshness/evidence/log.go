@@ -27,7 +27,7 @@ type Log struct {
 	HasWitness bool
 	// IsNoted says that each host has noted this start as it answered, and so Contests from now on.
 	IsNoted bool
-	// WasHeard says that the disk knows of a referee that has kept a position.
+	// WasHeard says that a referee is known to have kept a position: to the disk, or else to the cluster file.
 	WasHeard bool
 	// NeedsNobody says that only proof keeps the host from starting.
 	NeedsNobody bool
@@ -61,13 +61,14 @@ func (e Log) Verdict() Verdict {
 	said := slices.Collect(maps.Values(e.Said))
 	all := append(slices.Concat(e.Panels...), e.Others...)
 	hasAskedAll := Count(all, e.Said) == len(all) && (e.HasWitness || len(knowing) > 0)
+	isNew := !e.WasHeard && e.fillPanels(e.Said) && Count(e.Others, e.Said) == len(e.Others)
 	switch {
 	case slices.ContainsFunc(said, func(t Testimony) bool { return t.Refutes }):
 		return Lost
 	case e.NeedsNobody,
 		e.IsPromised && IsHeard(e.Panels, e.Said) && !slices.ContainsFunc(said, func(t Testimony) bool { return t.Disputes }),
 		e.HasWitness && IsHeard(e.Panels, unchallenged),
-		e.IsNoted && (e.fillPanels(knowing) || e.fillPanels(e.Said) && !e.WasHeard || hasAskedAll):
+		e.IsNoted && (e.fillPanels(knowing) || isNew || hasAskedAll):
 		return Intact
 	}
 	return Undecided
