@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -32,7 +33,32 @@ func TestAMajorityOfMachinesFoundsACluster(t *testing.T) {
 	for m, f := range folders[:2] {
 		supervise(f, fmt.Sprint("m", m), "--found")
 	}
-	known.Issue(t, "a-dead-machine-blocks-the-founding", heldUpByM2(t, folders[0], "heard from m2 that"))
+	for m, f := range folders[:2] {
+		var file string
+		eventually(t, "it offered to do without m2", func() (isOffered bool) {
+			problem := f.Status(t.Context()).Nodes[m].Problem
+			_, file, isOffered = strings.Cut(problem, "creating the file ")
+			return isOffered && strings.Contains(problem, "heard from m2 that")
+		})
+		noError(t, os.WriteFile(file, nil, 0o600))
+		if said := awaitMessage(t, f, m, "msg=booted"); !strings.Contains(said, "state=founded") {
+			t.Fatal(said)
+		}
+	}
+	// It comes too late to be a founder.
+	supervise(folders[2], "m2", "--found")
+	if said := awaitMessage(t, folders[2], 2, "msg=booted"); !strings.Contains(said, "state=blank") {
+		t.Error(said)
+	}
+}
+
+func TestAMinorityOfMachinesIsOfferedNoFounding(t *testing.T) {
+	t.Parallel()
+	f := planned(t, func(*deploy.Host) {})[0]
+	supervise(f, "m0", "--found")
+	if said := awaitMessage(t, f, 0, "that the cluster is new"); strings.Contains(said, "creating the file") {
+		t.Error(said)
+	}
 }
 
 func TestAMajorityThatDoesNotArmItsWitnessStartsAfterAPowerCut(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/freshness/evidence"
 	"instep/internal/engine/process/machine"
 )
 
@@ -53,7 +54,7 @@ func (r *Referee) Founding(asker Seat, mayHaveMet bool) (Founding, error) {
 	return Founding{Own: own, Seen: seen[asker.Host].Own, IsStranger: !mayHaveMet && errors.Is(unheard, fs.ErrNotExist)}, err
 }
 
-// MayFound asks whether a host that has a ticket may use it. The error is Pending while a referee has not answered.
+// MayFound asks whether a host that has a ticket may use it. The error is Pending while a referee has neither answered nor been excused.
 // If one has run before, the ticket is void, and the host's next start is one on an empty disk.
 func (h Host) MayFound(ctx context.Context, ticket string) error {
 	answers := map[int]Founding{}
@@ -67,14 +68,31 @@ func (h Host) MayFound(ctx context.Context, ticket string) error {
 				"this host now counts as one that has lost its disk", h.Machine.Hosts[referee].Machine))
 		}
 	}
-	if len(silent) > 0 {
-		return h.pendingOn(silent, "it is founded once it has heard from %s that the cluster is new")
-	} else if len(answers) == 0 {
-		return nil
+	if err := h.excuse(silent, answers); err != nil || len(answers) == 0 {
+		return err
 	}
 	text, err := json.Marshal(answers)
 	if err != nil {
 		return err
 	}
 	return deploy.WriteFile(h.seenFile(), text, 0o600)
+}
+
+// excuse gives nil if no referee is silent, or if the operator vouches that just those have never run.
+// That is offered only once most of each group have answered, since the others will count as disks that were lost.
+func (h Host) excuse(silent map[int]error, answers map[int]Founding) error {
+	if len(silent) == 0 {
+		return nil
+	}
+	pending := h.pendingOn(silent, "it is founded once it has heard from %s that the cluster is new")
+	isShort := func(panel []int) bool { return evidence.Count(panel, answers) < evidence.ToHear(len(panel)) }
+	if slices.ContainsFunc(groupPanels(h.Machine.Cluster, h.ID), isShort) {
+		return pending
+	}
+	file, isGiven := h.Machine.ConsentToStart(h.ID, pending.For)
+	if isGiven {
+		return nil
+	}
+	pending.For += "; to go on without a dead machine, vouch that this cluster has never served by creating the file " + file
+	return pending
 }
