@@ -10,6 +10,7 @@ Found by a long search of `trust.cfg`, and then shown on real nodes: `trust` tim
 
 **Dropped.** Doing so only across eras, which the argument does not need.
 
-**Left open.** If every node that is left is hollow, none can run, and `trust` times out. They hold no data, so empty a disk.
-`TestAGroupWhoseNodesAreAllHollowCanBeOpened` shows both on real nodes, and is expected to fail. A fix would change the design, and was not tried.
+**If all are hollow.** None can run then, and `trust` timed out, after it had made them sure in an era that shuts out an absent node with the data. It now refuses before any order, and says what to do.
+Only an empty group could be opened with them, and that still takes an emptied disk. Having the order empty a hollow node would change the design, and was not tried.
+`TestAGroupWhoseNodesAreAllHollowCanBeOpened` has the refusal and the way out, on real nodes.
 It makes the two hollow in turn. With both at once the leader resigns within about a second, which on a busy machine can be before the second has its pieces.

@@ -95,8 +95,8 @@ func (e era) next(run int64, hasIncarnation bool) era {
 }
 
 // beginEras gives each group a new era, whose terms are beyond all that its nodes which answer, or this folder, know of.
-// It refuses a group whose nodes are in eras that cannot be ordered.
-func (f *Folder) beginEras(nodes []Node, groups []int) (map[int]era, error) {
+// It refuses a group whose nodes are in eras that cannot be ordered. The sure nodes and the chosen ones are to get the order.
+func (f *Folder) beginEras(nodes []Node, groups []int, chosen ...int) (map[int]era, error) {
 	terms, err := readByGroup[int64](f, eraFile)
 	if err != nil {
 		return nil, err
@@ -122,13 +122,19 @@ func (f *Folder) beginEras(nodes []Node, groups []int) (map[int]era, error) {
 			return nil, fmt.Errorf("group %d has been trusted %d times, and has no term left", g, mostRuns)
 		}
 		begun[g] = reached.next(run, keepsLineage(group))
-		sure := runs[g].Sure
-		for _, n := range sureNodes(group) {
-			sure = append(sure, n.ID)
+		sure := runs[g].onceSure(group)
+		var ordered []int
+		for _, n := range group {
+			if n.isSure() {
+				sure = append(sure, n.ID)
+			}
+			if n.isSure() || slices.Contains(chosen, n.ID) {
+				ordered = append(ordered, n.ID)
+			}
 		}
 		slices.Sort(sure)
 		terms[g] = begun[g].term
-		runs[g] = lastRun{Lineage: begun[g].lineage, Unfinished: true, Sure: slices.Compact(sure)}
+		runs[g] = lastRun{Lineage: begun[g].lineage, Unfinished: true, Sure: slices.Compact(sure), Ordered: ordered}
 	}
 	if err := writeByGroup(f, eraFile, terms); err != nil {
 		return nil, err

@@ -1,17 +1,15 @@
 package cluster
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
-	"instep/internal/selftest/known"
 	"instep/runtime/node"
 )
 
@@ -49,9 +47,8 @@ func TestAGroupWhoseNodesAreAllHollowCanBeOpened(t *testing.T) {
 		nodes := f.Status(t.Context()).Nodes
 		return nodes[first].Unsure && nodes[second].Unsure
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	wrong := f.Trust(ctx, []int{first, second})
+	if err := f.Trust(t.Context(), []int{first, second}); !strings.Contains(fmt.Sprint(err), "nothing was changed: each of these nodes") {
+		t.Fatalf("trust gave %v", err)
+	}
 	trustOnly(t, f, []int{first, second}, second)
-	known.Issue(t, "a-hollow-node-blocks-an-election", wrong)
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"instep/internal/engine/process/deploy"
 )
@@ -24,6 +25,20 @@ type lastRun struct {
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Sure has the nodes that unfinished runs found sure. One that hears of the era before its order comes is sure no more.
 	Sure []int `json:"sure,omitempty"`
+	// Ordered has the nodes that were to get the unfinished run's order. Release 0.5.0 notes none.
+	Ordered []int `json:"ordered,omitempty"`
+}
+
+// onceSure gives Sure, or none if the group has served in the run's era, since its leader then had all that counts.
+// A node shows that by being sure in that era without an order: only a committed entry can have made it so.
+func (r lastRun) onceSure(group []Node) []int {
+	hasCaughtUp := func(n Node) bool {
+		return !slices.Contains(r.Ordered, n.ID) && slices.Equal(n.era().lineage, r.Lineage)
+	}
+	if len(r.Ordered) > 0 && len(r.Lineage) > 0 && slices.ContainsFunc(sureNodes(group), hasCaughtUp) {
+		return nil
+	}
+	return r.Sure
 }
 
 // readByGroup reads a file of the folder that has a value for each group. One that is missing has none.

@@ -45,7 +45,11 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 	groups := slices.Sorted(maps.Keys(trusted))
 	var eras map[int]era
 	if err == nil {
-		eras, err = f.beginEras(s.Nodes, groups)
+		var chosen []int
+		for _, n := range slices.Concat(slices.Collect(maps.Values(trusted))...) {
+			chosen = append(chosen, n.ID)
+		}
+		eras, err = f.beginEras(s.Nodes, groups, chosen...)
 	}
 	if err != nil && len(sealed) > 0 {
 		return afterForgoing(err)
@@ -92,6 +96,8 @@ func (f *Folder) planTrust(s *Status, nodes []int, runs map[int]lastRun) (map[in
 				return nil, err
 			} else if err := f.requireFullest(group, chosen); err != nil {
 				return nil, err
+			} else if err := requireCandidate(append(sureNodes(group), chosen...)); err != nil {
+				return nil, err
 			} else if err := requireSafeReturn(group); err != nil {
 				return nil, err
 			} else if err := f.requireReferees(s, group); err != nil {
@@ -103,8 +109,10 @@ func (f *Folder) planTrust(s *Status, nodes []int, runs map[int]lastRun) (map[in
 	return trusted, nil
 }
 
+func (n Node) isSure() bool { return n.Up() && !n.Unsure }
+
 func sureNodes(group []Node) []Node {
-	return slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !n.Up() || n.Unsure })
+	return slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !n.isSure() })
 }
 
 func (f *Folder) orderTrust(ctx context.Context, node int, e era) error {
@@ -144,7 +152,7 @@ func requireOnceSure(group []Node, named []int, known lastRun) error {
 		return nil
 	}
 	for _, n := range group {
-		if n.Up() && n.Unsure && !isNamed(n) && slices.Contains(known.Sure, n.ID) {
+		if n.Up() && n.Unsure && !isNamed(n) && slices.Contains(known.onceSure(group), n.ID) {
 			return refuseTrust("node %d was sure in a run of trust that was cut short, and may hold writes that the named nodes lack\n"+
 				"    hint: name node %[1]d too; to give up what only it holds, stop host %d instead", n.ID, n.Host)
 		}
@@ -190,6 +198,17 @@ func (s *Status) requireAbsent(group []Node) error {
 			"    hint: run the command again once host %d answers, or has been stopped", n.ID, n.Role, sign, n.Host)
 	}
 	return nil
+}
+
+// requireCandidate refuses a majority of which each node has dropped its data for a snapshot, as the library's negative progress says.
+// None of them could lead, and their new era would shut out any absent node that still has the data.
+func requireCandidate(majority []Node) error {
+	if !keepsLineage(majority) || slices.ContainsFunc(majority, func(n Node) bool { return n.progress >= 0 }) {
+		return nil
+	}
+	last := majority[len(majority)-1]
+	return refuseTrust("each of these nodes of group %d has dropped its data for a snapshot that did not end, so none could lead\n"+
+		"    hint: start and name a node that has data; to open the group empty, start host %d with its data folder moved aside, and run this again", last.Group, last.Host)
 }
 
 // requireSafeReturn refuses a group with an absent node, unless the design has a lineage, by which it knows that node when it comes back.

@@ -17,7 +17,6 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/model/project"
-	"instep/internal/selftest/known"
 	"instep/internal/selftest/porttest"
 	"instep/runtime/declare"
 )
@@ -470,7 +469,7 @@ func TestATrustThatWasCutShortCanBeRepeated(t *testing.T) {
 		eventually(t, "it was unsure", func() bool { return f.Status(t.Context()).Nodes[id].Unsure })
 	}
 	for _, id := range named[:2] {
-		eras := must(f.beginEras(f.Status(t.Context()).Nodes, []int{0}))
+		eras := must(f.beginEras(f.Status(t.Context()).Nodes, []int{0}, named...))
 		succeed(t, f.orderTrust(t.Context(), id, eras[0]))
 		eventually(t, "it was sure", func() bool { return !f.Status(t.Context()).Nodes[id].Unsure })
 	}
@@ -533,12 +532,25 @@ func TestOnlyAnUnfinishedRunAsksForItsSureNodes(t *testing.T) {
 func TestAnUnfinishedRunIsOverOnceItsGroupHasServed(t *testing.T) {
 	t.Parallel()
 	f := blankFolder(t)
-	term := must(f.beginEras([]Node{{ID: 0, up: true}, {ID: 1, up: true}}, []int{0}))[0].term + 5
-	group := []Node{{ID: 0, Unsure: true}, {ID: 1, Unsure: true}, {ID: 2}, {ID: 3}, {ID: 4}}
-	for i := range 4 {
-		group[i].up, group[i].term, group[i].progress = true, term, 100
+	in := func(e era, id int, isSure bool) Node {
+		return Node{ID: id, up: true, Unsure: !isSure, term: e.term, Vars: map[string]any{declare.LineageVar: fmt.Sprint(e.lineage)}}
 	}
-	known.Issue(t, "an-old-cut-trust-refuses-a-later-one", requireOnceSure(group, []int{0}, must(readByGroup[lastRun](f, lastRunFile))[0]))
+	run := must(f.beginEras([]Node{in(era{}, 0, true), in(era{}, 1, true), in(era{}, 2, false), {ID: 3}, {ID: 4}}, []int{0}, 2))[0]
+	known := must(readByGroup[lastRun](f, lastRunFile))[0]
+	beside := func(returned Node) []Node {
+		return []Node{in(run, 0, false), in(run, 1, false), in(run, 2, true), returned, {ID: 4}}
+	}
+	for what, returned := range map[string]Node{"has only heard of the run": in(run, 3, false), "has not heard of it": in(era{}, 3, true)} {
+		if requireOnceSure(beside(returned), []int{0}, known) == nil {
+			t.Errorf("the run was taken to be over, though node 3 %s", what)
+		}
+	}
+	served := beside(in(run, 3, true))
+	noError(t, requireOnceSure(served, []int{0}, known))
+	must(f.beginEras(served, []int{0}, 0))
+	if sure := must(readByGroup[lastRun](f, lastRunFile))[0].Sure; !slices.Equal(sure, []int{2, 3}) {
+		t.Errorf("the next run would ask for nodes %v", sure)
+	}
 }
 
 // The group has been trusted before. Node 3 has only heard of a run that is cut short, and node 4 stays away.
