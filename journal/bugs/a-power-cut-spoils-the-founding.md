@@ -11,6 +11,8 @@ On several, `--found` was refused once any file of a log was there.
 
 **What failed.** On one machine that file first stood for the ticket, and [a copy brought it back](an-early-copy-founds-the-cluster-again.md). A folder that has never run is what a snapshot of it shows, so nothing on its disk may found it unasked.
 
+A file that names its own birth, as a seal does, would tell a copy. It was not built, since an image of the machine with the prepared folder would then found the cluster again at each restore, where today it is refused.
+
 **Tests.** `TestAMachineWhoseFoundingAPowerCutHasEndedCanBeFoundedAgain` in `ops/cluster`, which failed before. `TestAPowerCutBeforeTheFirstBootDoesNotCostTheFounding` is expected to fail.
 
 **Cost.** A few flushes for each host, once.

@@ -1,7 +1,7 @@
 # An old disk that no copy went beyond passed as a lost tail
 
 **Found by** an independent tester (a model), with [the long loss](long-loss-passes-as-lost-tail.md). It was fixed first for an old data folder and for a copy of the whole cluster folder, as told here.
-Since 0.5.0 [referees](../freshness.md#snapshots) show a snapshot of one machine's disk. That of a lone machine is a limit.
+Since 0.5.0 [referees](../freshness.md#snapshots) show a snapshot of one machine's disk. That of a lone machine, or of all together, is **open**, and [no fix is possible](../weighing-referees.md#what-no-rule-can-see). `TestALoneMachineNoticesASnapshotOfItsDisk` is expected to fail.
 
 **How it showed.** A host rebooted on an old disk, no other node had read from what was gone, and `verify` passed with a lost tail. If all hosts went back to one clean stop, it passed with none.
 
