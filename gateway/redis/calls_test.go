@@ -63,6 +63,36 @@ func TestACallWhoseKeysMayHaveMissedAPrefixIsRefused(t *testing.T) {
 	}
 }
 
+func TestALibraryThatCanAddAPrefixNamesNoKeyThatLacksOne(t *testing.T) {
+	for call, mayLackOne := range map[string]bool{
+		"transfer 1 app:{b} id 60 shop 5":                   true,
+		"transfer 1 app:customer:{b} id 60 merchant:{a} 5":  true,
+		"transfer 1 app_{b} id 60 app:{a} 5":                true,
+		"transfer 1 appuser:{b} id 60 user:7 5":             true,
+		"transfer 1 {b}:alice id 60 shop 5":                 true,
+		"once 1 app:ids:{b} id 60 incrby balance:{b} 5":     true,
+		"transfer 2 customer:{b} merchant:{a} id 60 5":      false,
+		"transfer 1 {b}:balance id 60 {shop}:takings 5":     false,
+		"transfer 1 account:{b} id 60 account:7 5":          false,
+		"transfer 1 b id 60 shop 5":                         false,
+		"once 1 app:{b} id 60 set app:{b} other:text":       false,
+		"once 1 app:ids:{b} id 60 incrby app:balance:{b} 5": false,
+	} {
+		for greeting, isWary := range map[string]bool{"setinfo lib-name ioredis": true, "setinfo lib-name node-redis(billing)": true, "no-prefix off": true,
+			"setinfo lib-name rueidis": false, "setinfo lib-name ioredis\nclient no-prefix on": false, "no-prefix off\nclient no-prefix unknown": false} {
+			for _, isStrict := range []bool{false, true} {
+				r := newRig("")
+				r.router.cluster.StrictLibraries = isStrict
+				r.send("client " + greeting + "\n")
+				got, want := r.gives("fcall "+call), mayLackOne && isWary && isStrict
+				if (got == "-"+errPrefix+"\r\n") != want || (got[0] == '-') != want {
+					t.Errorf("after %q, with strict_writes=%v, %s gave %q", greeting, isStrict, call, got)
+				}
+			}
+		}
+	}
+}
+
 func TestACallWithAnIDIsNotDeniedBecauseItsCommandHasGone(t *testing.T) {
 	for line, want := range map[string]string{
 		"fcall once 1 b id 60 debit b 1":         respio.ErrEarlier + "unknown command 'debit'",

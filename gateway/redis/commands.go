@@ -37,9 +37,9 @@ type request struct {
 	slot   int // 0 for a command without a key
 	keys   int
 	// noteKey, if not nil, is given each key.
-	noteKey     func(key []byte)
-	counted     []byte // the key of an FCALL that counts only its first
-	hasNoPrefix bool   // the client's library cannot add one to keys
+	noteKey func(key []byte)
+	counted []byte // the key of an FCALL that counts only its first
+	prefix  Prefixing
 
 	matcher declare.Matcher
 	wrapped declare.Values // space for the values of two commands

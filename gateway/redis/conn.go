@@ -198,7 +198,7 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		}
 		c.holdFor = 0
 	default:
-		r.request.hasNoPrefix = c.hasNoPrefix
+		r.request.prefix = c.prefixing()
 		refusal := r.request.fill(r.codec, cmd, args)
 		switch {
 		case refusal != "":

@@ -46,9 +46,9 @@ func TestReadsOfManyLargeValuesThatHaveNotBeenSeenArePaced(t *testing.T) {
 }
 
 // The library's prefix is "app:".
-func TestAPayeeWithoutATagIsNotPaidWithoutItsPrefix(t *testing.T) {
+func TestALibraryThatGivesNoNamePaysNoKeyWithoutItsPrefix(t *testing.T) {
 	r := newRig("")
-	r.send("client setinfo lib-name ioredis\n")
+	r.router.cluster.StrictLibraries = true
 	var wrong error
 	if got := r.gives("fcall transfer 1 app:{b} id 60 shop 5"); strings.Contains(got, `"shop"`) {
 		wrong = fmt.Errorf("the node got %s", got)

@@ -22,9 +22,9 @@ const (
 
 // library is what is known of a connection's client.
 type library struct {
-	isLibrary           bool // it has said which
-	mayResend           bool // and is not known to hand each write of unknown outcome to its caller
-	hasNoPrefix         bool // see HasNoPrefix. The proxy says so for its own clients.
+	isLibrary           bool      // it has said which
+	mayResend           bool      // and is not known to hand each write of unknown outcome to its caller
+	prefix              Prefixing // the proxy says that of each of its own clients
 	libName, libVersion string
 	// isAsyncPy says that it is the asyncio client of a current redis-py. At CLUSTERDOWN, and at every fifth MOVED, that closes all
 	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
@@ -37,7 +37,7 @@ func (c *conn) setInfo(attribute []byte, value string) {
 	c.isLibrary = true
 	switch {
 	case respio.Is(attribute, "lib-name"):
-		c.libName = value
+		c.libName, c.prefix = value, PrefixingOf(value)
 		if c.isOneOf("redis-py") {
 			c.holdFor = greetingHold
 		}
@@ -51,7 +51,6 @@ func (c *conn) setInfo(attribute []byte, value string) {
 		}
 	}
 	c.mayResend = !c.isOneOf("rueidis") && !c.isNodeRedis()
-	c.hasNoPrefix = HasNoPrefix(c.libName)
 	c.byHost = !c.needsNodes()
 	if c.asksApart() && c.own.first == 1 && c.own.owed == 0 {
 		c.hasLanes = true // once it has asked a node for a map, it never connects to that address again
@@ -61,11 +60,6 @@ func (c *conn) setInfo(attribute []byte, value string) {
 func (l *library) isOneOf(names ...string) bool {
 	name, _, _ := strings.Cut(strings.ToLower(l.libName), "(") // a framework may add its own
 	return slices.Contains(names, name)
-}
-
-// HasNoPrefix reports whether the library of this name is known to have no setting that puts one before keys.
-func HasNoPrefix(name string) bool {
-	return (&library{libName: name}).isOneOf("go-redis", "rueidis", "redis-py")
 }
 
 // TimesPipelinesWhole reports whether the library of this name has one timeout for a pipeline, and then sends all of it again.

@@ -106,8 +106,7 @@ func (c *conn) client(e *respio.Encoder, args [][]byte) {
 		c.promise(e, args[2])
 		return
 	}
-	if respio.Is(args[1], "no-prefix") && len(args) == 3 && (respio.Is(args[2], "on") || respio.Is(args[2], "off")) {
-		c.hasNoPrefix = respio.Is(args[2], "on")
+	if c.prefix.Take(args) {
 		e.OK()
 		return
 	}

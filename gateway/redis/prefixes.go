@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"unicode"
 
+	"instep/gateway/respio"
 	"instep/runtime/declare"
 )
 
@@ -16,6 +18,49 @@ const (
 	errPrefix   = "ERR the first key seems to have a prefix that another key lacks: " +
 		"count all the keys and put them first, as in FCALL transfer 2 from to id lifetime amount"
 )
+
+// Prefixing is what is known of a client's key prefix.
+type Prefixing uint8
+
+// A client that names no library has the first.
+const (
+	UnknownPrefix Prefixing = iota
+	NoPrefix
+	PossiblePrefix // its library has such a setting, or is not known
+)
+
+var prefixingWords = []string{UnknownPrefix: "unknown", NoPrefix: "on", PossiblePrefix: "off"}
+
+// PrefixingOf gives that of the library of this name.
+func PrefixingOf(name string) Prefixing {
+	if (&library{libName: name}).isOneOf("go-redis", "rueidis", "redis-py") {
+		return NoPrefix
+	}
+	return PossiblePrefix
+}
+
+// Command gives the command by which a client says so.
+func (p Prefixing) Command() []string { return []string{"CLIENT", "NO-PREFIX", prefixingWords[p]} }
+
+// Take reports whether the args of CLIENT are such a command, and obeys it.
+func (p *Prefixing) Take(args [][]byte) bool {
+	if len(args) != 3 || !respio.Is(args[1], "no-prefix") {
+		return false
+	}
+	i := slices.IndexFunc(prefixingWords, func(word string) bool { return respio.Is(args[2], word) })
+	if i >= 0 {
+		*p = Prefixing(i)
+	}
+	return i >= 0
+}
+
+// prefixing gives that which the connection's calls are checked by. With strict_writes=false, a library's name is no evidence of a prefix.
+func (c *conn) prefixing() Prefixing {
+	if c.prefix == PossiblePrefix && !c.router.isStrict() {
+		return UnknownPrefix
+	}
+	return c.prefix
+}
 
 func isKey(p declare.Param) bool { return p.Key || p.AnyKey }
 
@@ -85,17 +130,23 @@ func lacksPrefix(first, other []byte) bool {
 	return j >= 0 && i > j && bytes.HasSuffix(first[:i], other[:j])
 }
 
+// lacksFirstWord reports whether a key does not begin as the first key of its call does, as far as the first sign that can end a prefix.
+func lacksFirstWord(first, other []byte) bool {
+	end := bytes.IndexFunc(first, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	return !bytes.HasPrefix(other, first[:end+1])
+}
+
 // mixesPrefixes reports whether a key of the form that has just matched lacks the prefix of the only one that its call counts.
 func (r *request) mixesPrefixes() bool {
 	s := r.form.syntax
-	if r.hasNoPrefix || bytes.LastIndexByte(r.counted, '{') < 1 {
+	if r.prefix == NoPrefix || r.counted == nil {
 		return false
 	}
 	for i, value := range r.values {
 		if i >= len(s.Params) {
 			i = s.Fixed + (i-s.Fixed)%s.Group()
 		}
-		if isKey(s.Params[i]) && lacksPrefix(r.counted, value) {
+		if isKey(s.Params[i]) && (lacksPrefix(r.counted, value) || r.prefix == PossiblePrefix && lacksFirstWord(r.counted, value)) {
 			return true
 		}
 	}

@@ -22,6 +22,9 @@ func (c *conn) promise(e *respio.Encoder, word []byte) {
 	e.OK()
 }
 
+// isStrict reports whether strict_writes is other than false.
+func (r *Router) isStrict() bool { return r.cluster.StrictWrites || r.cluster.StrictLibraries }
+
 // isShutOut reports whether strict_writes forbids the connection a command.
 func (c *conn) isShutOut(f *form) bool {
 	cluster := c.router.cluster

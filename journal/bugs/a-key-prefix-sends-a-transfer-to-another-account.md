@@ -10,8 +10,21 @@
 
 go-redis, rueidis and redis-py are exempt. They have no prefixes, and the last two cannot count keys of two slots. At first they were refused through the proxy, as a tester found. It now tells the node by `CLIENT NO-PREFIX`: `TestANodeChecksPrefixesByTheLibraryOfEachClient`.
 
-**Still open** for a call that counts one key, if its keys have no tags or are of different kinds. `app:alice` paying `shop`, or `app:customer:{a}` paying `merchant:{b}`, has the same bytes as a right call of 0.5.0, which must go on working.
+**A second rule.** A tester then paid `merchant:{b}` from `app:customer:{a}`, and `shop` from `app:alice`. No guess on the bytes alone can find those, so the gateway also goes by the library.
+If that can add a prefix, each other key must begin with the first key's first word and the sign behind it. A prefix is or contains that word, and an uncounted key lacks it.
+This holds unless `strict_writes=false`, so a cluster of 0.5.0 without that setting goes on as before.
 
-**Cost.** Other clients without a prefix must count all keys in calls such as `user:{a}` paying `{b}`.
+**Still open** where the bytes and the greeting are those of a right call.
 
-**Test.** `TestACallMeansTheSameInEachSpelling` and `TestACallWhoseKeysMayHaveMissedAPrefixIsRefused`. `TestAPayeeWithoutATagIsNotPaidWithoutItsPrefix` is expected to fail.
+| Case | The right call that it equals |
+| --- | --- |
+| A library that gives no name: phpredis, ioredis before it sent `CLIENT SETINFO` | `redis-cli` paying `merchant:{b}` from `customer:{a}` |
+| `strict_writes=false` | The same from ioredis without a prefix, on a cluster of 0.5.0 |
+| The prefix `app:` with a payee called `app:x`, or a prefix and a payer that have no sign at all | `app:alice` paying `app:x`, or `alice` paying `bob` |
+
+Refusing every call of those libraries that counts one key of two would close the last row. It would also refuse each transfer that 0.5.0's manual shows, and ioredis's cluster client could then pipeline none between slots.
+Asking whether the payee exists does not help: a missing key counts as 0, and the wrong key may be another application's.
+
+**Cost.** Other clients without a prefix must count all keys in calls such as `user:{a}` paying `{b}`. So must ioredis and node-redis for `customer:{a}` paying `merchant:{b}`, unless they say `CLIENT NO-PREFIX ON`.
+
+**Tests.** `TestACallMeansTheSameInEachSpelling`, `TestACallWhoseKeysMayHaveMissedAPrefixIsRefused` and `TestALibraryThatCanAddAPrefixNamesNoKeyThatLacksOne`. `TestALibraryThatGivesNoNamePaysNoKeyWithoutItsPrefix` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"instep/gateway/redis"
 	"instep/gateway/respio"
 	"instep/internal/engine/network/netio"
 )
@@ -57,7 +58,7 @@ type client struct {
 
 	login        *login // that its next command waits for
 	isKnown      bool
-	hasNoPrefix  bool             // it has named one that adds none to keys
+	prefix       redis.Prefixing
 	raisesErrors bool             // it has named a library that takes no error for a result
 	weight       weight           // of the lanes that it uses
 	own          map[*group]*lane // those lanes, if they are apart

@@ -25,9 +25,13 @@ func (c *client) recode(effect effect, text string) string {
 
 // client answers CLIENT.
 func (c *client) client(e *respio.Encoder, args [][]byte) {
+	if c.prefix.Take(args) {
+		e.OK()
+		return
+	}
 	if len(args) == 4 && respio.Is(args[1], "setinfo") && respio.Is(args[2], "lib-name") {
 		c.raisesErrors = !strings.HasPrefix(strings.ToLower(string(args[3])), "phpredis")
-		c.hasNoPrefix = redis.HasNoPrefix(string(args[3]))
+		c.prefix = redis.PrefixingOf(string(args[3]))
 		c.isTimedWhole = redis.TimesPipelinesWhole(string(args[3]))
 	}
 	c.Client(e, args)

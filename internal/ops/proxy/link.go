@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"instep/gateway/redis"
 	"instep/gateway/respio"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
@@ -29,10 +30,10 @@ type link struct {
 	hog      *client       // see noteSize
 	heard    time.Duration // when it last answered, or began to be owed an answer
 
-	opening     string        // the name in a SESSION.OPEN that has no reply
-	hasNoPrefix bool          // as the node was last told
-	isSettling  bool          // a SESSION.SETTLE has none
-	plainUntil  time.Duration // until then, the node is taken to number no writes
+	opening    string          // the name in a SESSION.OPEN that has no reply
+	prefix     redis.Prefixing // as the node was last told
+	isSettling bool            // a SESSION.SETTLE has none
+	plainUntil time.Duration   // until then, the node is taken to number no writes
 }
 
 func (l *lane) dial() {
@@ -57,8 +58,8 @@ func (k *link) isDead() bool {
 
 func (k *link) send(q *request) {
 	l := k.lane
-	if q.client != nil && q.isCall && q.client.hasNoPrefix != k.hasNoPrefix {
-		k.togglePrefix()
+	if q.client != nil && q.isCall && q.client.prefix != k.prefix {
+		k.tellPrefix(q.client.prefix)
 	}
 	e := l.proxy.encoder(false)
 	if q.client != nil && q.number != 0 {
@@ -76,14 +77,11 @@ func (k *link) send(q *request) {
 	k.bytes += int(q.size)
 }
 
-// togglePrefix tells the node of the next call's client. A node that does not know the command checks no prefixes.
-func (k *link) togglePrefix() {
-	word := "OFF"
-	if k.hasNoPrefix = !k.hasNoPrefix; k.hasNoPrefix {
-		word = "ON"
-	}
+// tellPrefix tells the node of the next call's client. A node that does not know the command checks no prefixes.
+func (k *link) tellPrefix(prefix redis.Prefixing) {
+	k.prefix = prefix
 	var e respio.Encoder
-	e.Bulks("CLIENT", "NO-PREFIX", word)
+	e.Bulks(prefix.Command()...)
 	k.send(&request{text: e.Buf, words: 3, isAside: true})
 }
 

@@ -498,5 +498,7 @@ func TestANodeChecksPrefixesByTheLibraryOfEachClient(t *testing.T) {
 	named, other := w.connect("client setinfo lib-name redis-py\n"+call), w.connect(call)
 	named.send(call)
 	w.expect(named, "+OK", "+OK", "+OK")
-	w.expect(other, "-ERR prefix")
+	w.expect(other, "-ERR prefix unknown")
+	w.expect(w.connect("client setinfo lib-name ioredis\n"+call), "+OK", "-ERR prefix off")
+	w.expect(w.connect("client setinfo lib-name ioredis\nclient no-prefix on\n"+call), "+OK", "+OK", "+OK")
 }

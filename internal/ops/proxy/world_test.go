@@ -55,8 +55,8 @@ type wire struct {
 	in, out        []byte // for the proxy, and from it
 	paused, closed bool
 	known, barred  bool
-	hasNoPrefix    bool
-	isSlow         bool // its client has not read what is in out
+	noPrefix       string // as the node was last told
+	isSlow         bool   // its client has not read what is in out
 }
 
 func (w *wire) Pause(paused bool) { w.paused = paused }
@@ -223,10 +223,10 @@ func (w *world) serve(to *wire, words []string) (reply string) {
 	case !to.known:
 		return "-" + respio.ErrNoAuth + "\r\n"
 	case name == "client" && words[1] == "NO-PREFIX":
-		to.hasNoPrefix = words[2] == "ON"
+		to.noPrefix = words[2]
 		return "+OK\r\n"
-	case slices.Contains(words, "app:{b}") && !to.hasNoPrefix:
-		return "-ERR prefix\r\n"
+	case slices.Contains(words, "app:{b}") && to.noPrefix != "on":
+		return "-ERR prefix " + to.noPrefix + "\r\n"
 	case name == "hello" && len(words) > 1:
 		return "%0\r\n"
 	case name == "hello" && (w.stores[to.node/3].leader == to.node || isOutcast):
