@@ -51,7 +51,8 @@ func (c *proxyCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	err = proxy.Run(ctx, sockets, toCluster, proxy.Options{Seeds: c.Address, Listen: c.Listen, Password: c.Password, Timeout: c.Timeout, Log: out.Progress})
+	err = proxy.Run(ctx, sockets, toCluster, proxy.Options{Seeds: c.Address, Listen: c.Listen, Password: c.Password, Timeout: c.Timeout,
+		Dir: deploy.MemoryDir, Log: out.Progress})
 	if errors.Is(err, proxy.ErrUnreachable) {
 		const hint = "\n    hint: check the addresses, and that --cacert or --tls is given if and only if the cluster uses TLS"
 		return errors.Join(out.Result(notice{"incomplete", err.Error() + hint}), Incomplete)

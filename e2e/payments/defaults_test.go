@@ -170,3 +170,38 @@ func TestWithAllDefaultsEachLibraryGetsRightAnswersOrARefusal(t *testing.T) {
 	}
 	all.Wait()
 }
+
+// The followers are paused, so that each write has reached the leader and has no reply when the proxy is killed.
+func TestNoLibraryDoublesAWriteWhenTheProxyIsKilled(t *testing.T) {
+	t.Parallel()
+	s := upWith(t, 1, []string{"--timeout", "4s"})
+	callers := s.callers()
+	maps.DeleteFunc(callers, func(name string, _ caller) bool { return !strings.HasSuffix(name, "-proxy") })
+	for name, call := range callers {
+		call.insist("SET " + name + " 0")
+	}
+	leader, nodes := s.leaderOf(0), s.nodes()
+	signalFollowers := func(signal syscall.Signal) {
+		for id, n := range nodes {
+			if id != leader && n.Pid > 0 {
+				must(t, syscall.Kill(n.Pid, signal))
+			}
+		}
+	}
+	signalFollowers(syscall.SIGSTOP)
+	var all sync.WaitGroup
+	for name, call := range callers {
+		all.Go(func() {
+			reply := call("INCR " + name)
+			if value := call.insist("GET " + name); value != "1" && value != "0" || !fits(reply, value) {
+				t.Errorf("%s: one increment gave %q, and left %q", name, reply, value)
+			}
+		})
+	}
+	time.Sleep(100 * time.Millisecond) // a write that comes later proves less, and must still be right
+	must(t, s.proxyProcess.Process.Kill())
+	_ = s.proxyProcess.Wait() // it says so
+	signalFollowers(syscall.SIGCONT)
+	s.startProxy()
+	all.Wait()
+}

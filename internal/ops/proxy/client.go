@@ -44,7 +44,9 @@ type client struct {
 	heard  time.Duration
 	// needsUntil is how long it may need its connection, for the rest of a pipeline in which a write may have run.
 	needsUntil time.Duration
-	isMidway   bool // it has sent bytes that have not been taken
+	wroteAt    time.Duration // when its last write without an id came
+	hadWritten bool          // it had lately sent one when the proxy last stalled
+	isMidway   bool          // it has sent bytes that have not been taken
 
 	owed      queue // the requests whose replies have not been written
 	forwarded int   // how many of those have left for lanes, or needed none
@@ -89,11 +91,13 @@ func (p *proxy) mostClients() int {
 // Received implements netio.Handler.
 func (c *client) Received(in []byte) (used int) {
 	p := c.proxy
+	now := p.net.Now()
+	p.noticeStall(now)
 	if c.isKnown {
-		c.heard = p.net.Now()
+		c.heard = now
 	}
 	if c.isAtRest() {
-		c.beganAt, c.mayDouble = p.net.Now(), false
+		c.beganAt, c.mayDouble = now, false
 	}
 	for used < len(in) && !c.isEnding && !c.mustWait() {
 		limit := respio.MaxRequest

@@ -139,6 +139,8 @@ func (c *client) run(args [][]byte) (taken bool) {
 			return false
 		}
 		c.say(e.Buf)
+	case c.mayBeResend(cmd.effect, args):
+		c.refuse(errSuspect)
 	case p.isStopping:
 		c.deny(cmd, errStopping)
 	default:

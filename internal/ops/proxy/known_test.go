@@ -20,8 +20,8 @@ func TestPHPRedisThrowsAtAWriteOfUnknownOutcome(t *testing.T) {
 	known.Issue(t, "phpredis-reads-a-timeout-as-a-missing-key", wrong)
 }
 
-// The library's connection breaks before the reply, and it sends the write to the next proxy.
-func TestAKilledProxyDoublesNoWrite(t *testing.T) {
+// The library's connection breaks before the reply, and it sends the write to a proxy on another machine.
+func TestAProxyOnAnotherMachineDoublesNoWrite(t *testing.T) {
 	killed := newWorld(t, "")
 	killed.warm().send("add b 1\n")
 	killed.work()

@@ -39,6 +39,7 @@ type Options struct {
 	Listen   string
 	Password string        // the cluster's; if it is not empty, clients must log in too
 	Timeout  time.Duration // the longest that a command waits for its reply
+	Dir      string        // a folder in memory, for a file that tells the next proxy of this one's last writes
 	// Log is told when the proxy serves, and of what an operator should know later.
 	Log func(format string, args ...any)
 }
@@ -55,6 +56,7 @@ type proxy struct {
 
 	*layout
 	surveyor
+	suspicion
 	passwords []string // the two that the cluster last accepted
 	logins    []*login // under way
 	inquiries []*inquiry
@@ -107,7 +109,16 @@ func Run(ctx context.Context, front, back netio.Net, o Options) error {
 		p.tick()
 	}
 	back.Flush()
-	return p.failure
+	return errors.Join(p.failure, p.end())
+}
+
+// end leaves the record of recent writes behind only if some are suspect.
+func (p *proxy) end() error {
+	recent := p.recent
+	if p.recent = nil; recent == nil {
+		return nil
+	}
+	return recent.close(p.suspectUntil != 0)
 }
 
 func start(front, back netio.Net, o Options) *proxy {
@@ -119,6 +130,9 @@ func start(front, back netio.Net, o Options) *proxy {
 	p.discover(func(err error) {
 		if err == nil {
 			p.listener, err = front.Listen(o.Listen, p.accept)
+		}
+		if err == nil { // only now is it sure that no other proxy has the address
+			err = p.recall()
 		}
 		if p.failure = err; err == nil {
 			p.Log("Serving the cluster at %s.", o.Listen)
@@ -134,6 +148,7 @@ func (p *proxy) tick() {
 	if now < p.tickedAt+tickEvery {
 		return
 	}
+	p.tickSuspicion(now)
 	p.lookedAt, p.tickedAt = p.tickedAt, now
 	p.tickClients()
 	for _, g := range p.groups {

@@ -24,6 +24,7 @@ type world struct {
 	t      testing.TB
 	now    time.Duration
 	name   string // the cluster's
+	dir    string // the proxy's
 	stores [2]*store
 	paused [6]bool
 	moves  [6]int  // each gives a node a new port
@@ -120,7 +121,7 @@ func atoi(text string) int {
 }
 
 func newWorld(t testing.TB, password string, change ...func(*world)) *world {
-	w := &world{t: t}
+	w := &world{t: t, dir: t.TempDir()}
 	w.found("first")
 	if password != "" {
 		w.accepted = []string{password}
@@ -128,9 +129,16 @@ func newWorld(t testing.TB, password string, change ...func(*world)) *world {
 	for _, each := range change {
 		each(w)
 	}
-	w.proxy = start(w, w, Options{Seeds: []string{"node:0"}, Password: password, Timeout: timeout, Log: func(string, ...any) {}})
+	w.proxy = start(w, w, Options{Seeds: []string{"node:0"}, Password: password, Timeout: timeout, Dir: w.dir, Log: func(string, ...any) {}})
+	t.Cleanup(w.stopInOrder)
 	w.pass(2 * tickEvery)
 	return w
+}
+
+func (w *world) stopInOrder() {
+	if err := w.end(); err != nil {
+		w.t.Error(err)
+	}
 }
 
 // found puts an empty cluster at the addresses.

@@ -83,9 +83,12 @@ func (c *Cluster) PortCount() int {
 // DataDir is a host's data folder.
 func (c *Cluster) DataDir(host int) string { return filepath.Join(c.Dir, c.Hosts[host].Data) }
 
+// MemoryDir holds files that outlive a process but not the machine's boot.
+const MemoryDir = "/dev/shm"
+
 // WitnessDir is a folder in memory that outlives the cluster's processes but not the machine's boot.
 func (c *Cluster) WitnessDir() string {
-	return fmt.Sprintf("/dev/shm/instep-%d-%s", c.User(), c.ID)
+	return fmt.Sprintf("%s/instep-%d-%s", MemoryDir, c.User(), c.ID)
 }
 
 // Witness is the file, in WitnessDir, that vouches for a host's data folder.

@@ -1,0 +1,98 @@
+package proxy
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"instep/gateway/respio"
+)
+
+// If the proxy is killed, or stands still until a library gives up, that library sends its last writes again. A resend has
+// the bytes of a write that came just before. So those are suspect for a while: they are not run, and their outcome is unknown.
+
+// resendsWithin is how soon a library resends once the proxy serves again. With their defaults, redis-py waits up to 8 s, and ioredis 5.2.
+const resendsWithin = 15 * time.Second
+
+const errSuspect = respio.ErrEarlier + "the proxy was interrupted just after the same write, so this may be its library's resend"
+
+// suspicion is the proxy's part in that.
+type suspicion struct {
+	recent       *recentWrites
+	suspectUntil time.Duration // 0 if no write is suspect
+	// The proxy last stood still between these times.
+	stalledAt, wokeAt time.Duration
+	awaitsHangUp      bool // no client has been seen to give up at that
+}
+
+// reach is how long before an interruption a write that is resent can have come: with the start of its pipeline.
+func (p *proxy) reach() time.Duration { return longestPipeline + p.Timeout }
+
+// recall takes over from a proxy that served this cluster at this address, and did not stop in order.
+func (p *proxy) recall() (err error) {
+	name := sha256.Sum256([]byte(slices.Min(slices.Collect(maps.Keys(p.byNode))) + " " + p.Listen))
+	p.recent, err = openRecent(filepath.Join(p.Dir, fmt.Sprintf("instep-proxy-%d-%x", os.Geteuid(), name[:8])))
+	if err != nil {
+		return fmt.Errorf("cannot keep a record of recent writes: %w", err)
+	}
+	if p.recent.suspectLast(p.reach()) {
+		p.expectResends()
+	}
+	p.recent.setTime(p.net.Now())
+	return nil
+}
+
+func (p *proxy) expectResends() {
+	p.Log("The proxy was interrupted. For %v it refuses repeats of the last writes before that, unless they have ids.", resendsWithin)
+	p.suspectUntil = max(p.suspectUntil, p.net.Now()+resendsWithin)
+}
+
+// noticeStall looks whether the proxy has stood still. Its last writes are then suspect until it has seen whether any client gave up.
+func (p *proxy) noticeStall(now time.Duration) {
+	since := max(p.tickedAt, p.wokeAt)
+	if p.recent == nil || now < since+tickEvery+p.Timeout {
+		return
+	}
+	p.stalledAt, p.wokeAt = since, now
+	for _, c := range p.clients {
+		c.hadWritten = c.wroteAt != 0 && c.wroteAt+p.reach() >= since
+	}
+	if p.awaitsHangUp = p.recent.suspectLast(p.reach()); p.awaitsHangUp {
+		p.suspectUntil = max(p.suspectUntil, now+p.Timeout)
+	}
+	p.recent.setTime(now)
+}
+
+func (p *proxy) tickSuspicion(now time.Duration) {
+	if p.noticeStall(now); p.recent == nil {
+		return
+	}
+	if p.awaitsHangUp && p.tickedAt < p.wokeAt+p.Timeout && slices.ContainsFunc(p.clients, (*client).mayHaveGivenUp) {
+		p.expectResends()
+		p.awaitsHangUp = false
+	}
+	if p.suspectUntil != 0 && now >= p.suspectUntil {
+		p.suspectUntil = 0
+		p.recent.acquit()
+	}
+	p.recent.setTime(now)
+}
+
+// mayBeResend notes a command, and reports whether it must not run.
+func (c *client) mayBeResend(e effect, args [][]byte) bool {
+	if e == reads || e.hasID() {
+		return false
+	}
+	c.wroteAt = c.heard
+	return c.proxy.recent.note(args)
+}
+
+// mayHaveGivenUp reports whether the client has ended a connection on which it may have awaited a reply during the last stall.
+func (c *client) mayHaveGivenUp() bool {
+	lastBusy := max(c.heard, c.needsUntil-longestPipeline)
+	return (c.isEnding || c.isClosed) && c.hadWritten && (len(c.owed) > 0 || lastBusy >= c.proxy.stalledAt-tickEvery)
+}

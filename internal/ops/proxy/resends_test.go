@@ -1,0 +1,72 @@
+package proxy
+
+import (
+	"testing"
+	"time"
+)
+
+// successor is the next proxy at the same address of the same machine.
+func (w *world) successor() *world {
+	return newWorld(w.t, "", func(next *world) { next.stores, next.dir = w.stores, w.dir })
+}
+
+func TestAWriteThatIsResentAfterAKillOfTheProxyDoesNotRunAgain(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.warm()
+	w.pass(w.reach() + 2*time.Second)
+	c.send("add b 1\nonce b id add b 2\n")
+	w.work()
+	for range 2 { // the second is killed too
+		w = w.successor()
+		w.expect(w.connect("add b 1\nonce b id add b 2\nget b\n"), "-"+errSuspect, "+OK", bulk("012"))
+		w.pass(resendsWithin - time.Second)
+	}
+	w.expect(w.connect("add b 0\nadd b 3\nadd b 3\nadd b 1\n"), "+OK", "+OK", "+OK", "-"+errSuspect)
+	w.pass(time.Second)
+	w.expect(w.connect("add b 1\nget b\n"), "+OK", bulk("0120331"))
+}
+
+func TestNoWriteIsSuspectAfterAStopOrAKillAtRest(t *testing.T) {
+	stopped, idle := newWorld(t, ""), newWorld(t, "")
+	stopped.warm()
+	stopped.stopInOrder()
+	idle.warm()
+	idle.pass(idle.reach() + 2*time.Second)
+	stopped.successor().warm()
+	idle.successor().warm()
+}
+
+func TestAWriteThatIsResentAfterAPauseOfTheProxyDoesNotRunAgain(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} { // though the reply has not left
+		w := newWorld(t, "")
+		c := w.warm()
+		c.send("add b 1\n")
+		if w.work(); isAnswered {
+			w.pass(0)
+		}
+		w.now += time.Minute
+		early := w.connect("add b 1\n")
+		c.sever()
+		w.expect(early, "-"+errSuspect)
+		w.pass(resendsWithin - time.Second)
+		w.expect(w.connect("add b 1\nadd b 2\n"), "-"+errSuspect, "+OK")
+		w.pass(time.Second)
+		w.expect(w.connect("add b 1\nget b\n"), "+OK", bulk("0121"))
+	}
+}
+
+func TestAPauseAtWhichNoWriterGivesUpLeavesNoWriteSuspect(t *testing.T) {
+	w := newWorld(t, "")
+	done, patient := w.warm(), w.warm()
+	w.pass(time.Second)
+	reader := w.connect("get b\n")
+	patient.send("add b 1\n")
+	w.work()
+	w.now += time.Minute
+	done.sever()
+	reader.sever()
+	w.pass(timeout)
+	patient.out = nil
+	patient.send("add b 1\nget b\n")
+	w.expect(patient, "+OK", bulk("0011"))
+}
