@@ -37,8 +37,8 @@ const slotsOfTill = 8
 
 func (l *till) tag(round int) string { return fmt.Sprintf("{%s/%d}", l.name, round%slotsOfTill) }
 
-// keepsOrder is false of the cluster clients that resend each redirected command by itself.
-func (l *till) keepsOrder() bool { return l.name != "ioredis" && l.name != "node-redis" }
+// keepsOrder is false of the cluster client that has no pipeline, and resends each redirected call by itself.
+func (l *till) keepsOrder() bool { return l.name != "node-redis" }
 
 func mark(round, place int) string { return fmt.Sprintf("%06d%d,", round, place) }
 

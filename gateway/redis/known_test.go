@@ -88,9 +88,9 @@ func TestAMapWithTwoNodesOfAGroupDoesNotCountItTwice(t *testing.T) {
 }
 
 // If it cannot reach the node that is named, it sends each to a master of its own choice.
-func TestIORedisIsNotLeftToResendTwoCommandsApart(t *testing.T) {
+func TestIORedisKeepsAPipelinesOrderWithoutStrictWrites(t *testing.T) {
 	r := newRig("")
-	r.send("client setinfo lib-name ioredis\nfcall once 1 a one 60 incr a\nfcall once 1 a two 60 incr a\n")
+	r.send("client setinfo lib-name ioredis\nclient setinfo lib-ver 6.2.0\nfcall once 1 a one 60 incr a\nfcall once 1 a two 60 incr a\n")
 	var wrong error
 	if strings.Count(string(r.out), "-MOVED") > 1 {
 		wrong = fmt.Errorf("it got %q", r.out)

@@ -31,6 +31,7 @@ type pin struct {
 	way
 	view   leadView
 	usedAt time.Duration
+	sentOn sentOn
 }
 
 // leadView is what a way was chosen by.
@@ -86,12 +87,16 @@ func (c *conn) redirect(out *respio.Encoder, f *form, slot int, to way, view lea
 		c.pins = map[int]pin{}
 	}
 	p.usedAt = c.router.net.Now()
+	isAdmitted := p.way == noWay || !c.resendsApart() || p.sentOn.admit(f, slot)
 	if !c.isNodeRedis() { // it ignores the address, and must not be kept waiting; see mapHold
 		c.pins[group] = p
 	}
 	if p.way == noWay {
 		out.Error(c.safeError(f.denial(p.code + " " + p.addr)))
 		return noWay
+	} else if !isAdmitted {
+		out.Error(whyNotSentOn(f))
+		return way{}
 	}
 	c.wasRedirected = true
 	c.router.stats.Redirects++
