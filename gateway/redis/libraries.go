@@ -104,7 +104,10 @@ func (l *library) needsNodes() bool {
 func (l *library) forgetsOldMasters() bool { return l.isNodeRedis() || l.isAsyncPy }
 
 // mayPatchMap reports whether the client may be redis-py or a fork. Before version 5 it gives no name.
-func (l *library) mayPatchMap() bool { return !l.isLibrary || strings.Contains(l.libName, "-py") }
+func (l *library) mayPatchMap() bool {
+	name, _, _ := strings.Cut(l.libName, "(")
+	return !l.isLibrary || strings.Contains(name, "-py")
+}
 
 // mayMiscount reports whether the client can have two masters of one group, or none, and the cluster does not allow for that.
 // After a MOVED ioredis has two until its next map. So may redis-py, which only a strict cluster refuses: its older releases

@@ -64,22 +64,25 @@ func TestTheClientOfRedisPyThatWaitsGetsMoved(t *testing.T) {
 	h.lead(0, false)
 	client.send("incrby b 2\nasking\n")
 	h.pass(0, 0)
-	client.expect(t, "+OK\r\n:1\r\n"+movedFromB+otherOfB+"\r\n+OK\r\n")
+	client.expect(t, "+OK\r\n:1\r\n"+detoured+"+OK\r\n")
 }
 
+const askedToA, detouredFromA = "-ASK 15495 " + nodeOfA, "-MOVED 15495 " + standIn
+
 func TestOnlyRedisPyIsTakenForItsAsyncioClient(t *testing.T) {
-	for name, want := range map[string]string{"redis-py(celery_v5.6)": "-ASK", "valkey-py": "-MOVED", "other-python": "-MOVED", "go-redis(my-py,go1.25)": "-MOVED"} {
+	for name, want := range map[string]string{"redis-py(celery_v5.6)": askedToA, "valkey-py": detouredFromA, "other-python": detouredFromA,
+		"go-redis(my-py,go1.25)": "-MOVED 15495 " + nodeOfA} {
 		client := newRig("")
 		client.send("client setinfo LIB-NAME " + name + "\n" + pyVersion + "get a\n")
-		client.expect(t, "+OK\r\n+OK\r\n"+want+" 15495 "+nodeOfA+"\r\n")
+		client.expect(t, "+OK\r\n+OK\r\n"+want+"\r\n")
 	}
 }
 
 func TestAnOldAsyncioClientGetsMoved(t *testing.T) {
-	for version, want := range map[string]string{"6.4.0": "-MOVED", "7.1.1": "-MOVED", "next": "-MOVED", "7.2.0": "-ASK", "10.0.0b1": "-ASK"} {
+	for version, want := range map[string]string{"6.4.0": detouredFromA, "7.1.1": detouredFromA, "next": detouredFromA, "7.2.0": askedToA, "10.0.0b1": askedToA} {
 		client := newRig("")
 		client.send(pyName + "client setinfo LIB-VER " + version + "\nget a\n")
-		client.expect(t, "+OK\r\n+OK\r\n"+want+" 15495 "+nodeOfA+"\r\n")
+		client.expect(t, "+OK\r\n+OK\r\n"+want+"\r\n")
 	}
 }
 

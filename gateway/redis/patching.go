@@ -16,6 +16,10 @@ import (
 // A map that leaves a host out has other addresses for its home groups, so that host must not be added to it. A map
 // that sends a group to a host names the group's home. The way to any other host leads through the stand-in, which
 // stays in the client's map, and refuses commands for several groups, until that map is reloaded.
+//
+// So does the way from a node's address: a node that the map lacks would become a second master of its group.
+// A client that names no library goes straight, since it may follow a redirect only to a member of the cluster.
+// So does that of a node which stops, and takes its stand-in along.
 func (c *conn) wayTo(node int) way {
 	r := c.router
 	n := &r.cluster.Nodes[node]
@@ -25,9 +29,9 @@ func (c *conn) wayTo(node int) way {
 		return c.askOn(node)
 	case !c.mayPatchMap():
 		to = r.front(node, c.byHost)
-	case !c.atHost:
+	case c.atStandIn, !c.atHost && (!c.isLibrary || c.g.stopping):
 		to = r.front(node, false)
-	case n.Host == r.home(n.Group):
+	case c.atHost && n.Host == r.home(n.Group):
 		to = r.front(node, true)
 	default:
 		to = cmp.Or(r.standIn(), r.lastStandIn)

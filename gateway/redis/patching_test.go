@@ -16,10 +16,14 @@ func TestARedirectAddsNoHostToAMapThatCanStillBeCounted(t *testing.T) {
 
 		atStandIn, atNode := new(rig), h.another()
 		atStandIn.handler = h.acceptLast(atStandIn)
-		for _, client := range []*rig{atStandIn, atNode} {
+		ways := map[*rig]string{atStandIn: movedFromB + otherOfB + "\r\n", atNode: movedFromB + otherOfB + "\r\n"}
+		if greeting != "" {
+			ways[atNode] = detoured // its map may have another node of the group as a master
+		}
+		for client, way := range ways {
 			client.send(greeting + "incrby b 1\n")
 			h.pass(greetingHold, 0)
-			client.expect(t, greeted+movedFromB+otherOfB+"\r\n")
+			client.expect(t, greeted+way)
 		}
 		atStandIn.send("dbsize\n")
 		atStandIn.expect(t, "-"+errStandIn+"\r\n")

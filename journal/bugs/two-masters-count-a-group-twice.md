@@ -6,7 +6,7 @@ Found by a reading of the code (by a model) while [guarding edited maps](../patc
 With the same steps, 7.4.0 had one master and got `CLUSTERDOWN`.
 
 **Cause.** After a `MOVED` between nodes, redis-py 4 has both as masters until it reloads its map. One refuses `DBSIZE` and `SCAN`, which makes it reload, unless the lead passes from the first to the second between the two requests.
-Each answer is right when it is given. By their source, ioredis has two masters for the round trip of its reload, and a later redis-py if the lead has visited three nodes.
+Each answer is right when it is given. By their source, ioredis has two masters for the round trip of its reload, and a later redis-py if it is sent to a node that its map lacks.
 
 **Why no fix fits.** Each of the two requests is a `DBSIZE` to a node that leads, on a connection that may be new and has given no name. `redis-cli DBSIZE` is the same bytes, and must be answered.
 So the edited map must hold some other address that refuses. Every node's and host's address answers for some group at some time, so each nameless client would have to be sent to one that is in no map.
@@ -31,5 +31,10 @@ That is ioredis on every cluster, since it says its name. With `strict_writes=tr
 
 **Cost.** ioredis lists keys only through the proxy. So does `redis-cli` on a strict cluster, where a count can also be refused while a host of 0.5.0 relays it.
 
-**Still open** without `strict_writes=true`, for redis-py. Version 4 sends the same bytes as `redis-cli`. A later one has a name, but by its source needs three moves of one lead with no reload between, the last within the count. That was never seen, and it was not refused by default.
+**A redis-py that gives its name** is now redirected by way of the stand-in between nodes too, as it was between hosts. The first row's objections are to clients without a name, but for the firewall.
+Its map then also has the stand-in, which refuses. Mock nodes, each of which counted as if it led, sent 5.2.1 and 7.4.0 to a node that their map had left out, as ours does a dead one. They counted 600 after a direct redirect, and 300 by way of a stand-in.
+The earlier guess, a lead that visits three nodes, was wrong: five releases from 5.2.1 to 7.4.0 kept one master through that. The count was not staged on a real cluster. `TestARedirectAddsNoHostToAMapThatCanStillBeCounted` failed without the change.
+It costs a hop, and behind a firewall a connection that fails. A node that stops redirects directly, since its stand-in ends with it.
+
+**Still open** without `strict_writes=true`, for a redis-py that gives no name. Version 4 sends the same bytes as `redis-cli`, so neither a refusal nor a detour can be for it alone.
 `TestAMapWithTwoNodesOfAGroupDoesNotCountItTwice` is expected to fail.
