@@ -96,9 +96,7 @@ func (c *client) Received(in []byte) (used int) {
 	if c.isKnown {
 		c.heard = now
 	}
-	if c.isAtRest() {
-		c.beganAt, c.mayDouble = now, false
-	}
+	c.hearMore(now)
 	for used < len(in) && !c.isEnding && !c.mustWait() {
 		limit := respio.MaxRequest
 		if !c.isKnown {
@@ -115,6 +113,7 @@ func (c *client) Received(in []byte) (used int) {
 		}
 		used += n
 	}
+	c.piece += used
 	c.isMidway = used < len(in)
 	c.advance()
 	if c.isEnding {

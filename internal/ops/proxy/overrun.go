@@ -4,10 +4,15 @@ import "time"
 
 // go-redis has one timeout for a whole pipeline, at which it sends all of that again, with the writes that ran. It gives a
 // connection one pipeline at a time, so one begins with the bytes that come when nothing is owed.
-// Once it has overrun its time, the rest is read as fast as it comes, and refused.
+// In its full-duplex mode, many callers' commands stream in while replies are owed. Those come in short pieces that end with a
+// command, which only the last of a pipeline does.
+// Once a pipeline has overrun its time, the rest is read as fast as it comes, and refused.
 
 // pipelineTime is the least that a pipeline has. With the default timeout, it ends within the 3 s of go-redis's older releases.
 const pipelineTime = 2 * time.Second
+
+// shortPiece is less than the buffer through which the library writes a pipeline.
+const shortPiece = 2 << 10
 
 const errOverrun = errNotRun + "its pipeline took too long"
 
@@ -15,11 +20,22 @@ const errOverrun = errNotRun + "its pipeline took too long"
 type pipeline struct {
 	isTimedWhole bool
 	beganAt      time.Duration
+	piece        int      // the bytes that have been taken since some last ended with a command
 	mayDouble    bool     // it has a write that a resend would repeat
 	overrun      []effect // of the commands that are yet to be refused. Their errors would take too much room.
 }
 
 func (c *client) isAtRest() bool { return len(c.owed) == 0 && len(c.overrun) == 0 && !c.isMidway }
+
+// hearMore notes that bytes have come, which may begin a pipeline.
+func (c *client) hearMore(now time.Duration) {
+	if c.isMidway {
+		return
+	} else if len(c.overrun) == 0 && (len(c.owed) == 0 || c.piece < shortPiece) {
+		c.beganAt, c.mayDouble = now, false
+	}
+	c.piece = 0
+}
 
 // hasOverrun reports whether no more of the client's pipeline is run. A login or a transaction is first let to end.
 func (c *client) hasOverrun() bool {

@@ -60,3 +60,24 @@ func TestAPipelineThatHasOverrunIsReadThoughItsRepliesAreNot(t *testing.T) {
 		t.Error("some commands got no reply")
 	}
 }
+
+func TestAStreamOfCallsThatIsNeverAtRestIsNoPipeline(t *testing.T) {
+	for calls, isPipeline := range map[int]bool{3: false, shortPiece / 4: true} {
+		w := newWorld(t, "")
+		c := w.warm()
+		c.send("client setinfo lib-name go-redis\n")
+		for end := w.now + 2*pipelineTime; w.now < end; {
+			c.send(strings.Repeat("add b 1\n", calls))
+			w.paused[0] = true
+			w.pass(tickEvery)
+			c.send(strings.Repeat("add a 1\n", calls))
+			w.paused[0], w.paused[3] = false, true
+			w.pass(tickEvery)
+			c.send(strings.Repeat("add b 1\n", calls))
+			w.paused[3] = false
+		}
+		if w.pass(2 * stopQuiet); strings.Contains(string(c.out), errOverrun) != isPipeline {
+			t.Errorf("pieces of %d calls got %.100q", calls, c.out[len(c.out)-100:])
+		}
+	}
+}
