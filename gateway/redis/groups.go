@@ -73,7 +73,7 @@ func (r *Router) mayName(host int) bool { return r.cluster.Hosts[host].Client !=
 func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) {
 	coversAll := q.form.groups == declare.Scan || q.form.groups == declare.Sum
 	switch {
-	case coversAll && c.mayMiscount():
+	case coversAll && c.mayMiscount(), q.form.groups == declare.Scan && c.scansAcrossMaps():
 		c.refuse(errMiscount)
 	case c.atStandIn && c.reloadsOnClose():
 		out := c.router.encoder(c.RESP3)

@@ -99,6 +99,13 @@ func (l *library) needsNodes() bool {
 	return l.isOneOf("ioredis", "iovalkey") || l.isNodeRedis() || l.isAsyncPy
 }
 
+// scansByTag reports whether the client sends a scan whose pattern has a tag only to the master of that slot.
+func (l *library) scansByTag() bool { return l.isOneOf("go-redis", "jedis") }
+
+// scansAcrossMaps reports whether the client is node-redis from 6.2. Within one scan it goes on to each master of its
+// latest map whose address it has not had, so a new leader of a group that it has finished gives those keys again.
+func (l *library) scansAcrossMaps() bool { return l.isNodeRedis() && l.isAtLeast(6, 2) }
+
 // forgetsOldMasters reports whether a new map harms the client's requests that are under way at an address which is
 // no longer a master. node-redis drops them, and the asyncio client can no longer follow their ASK.
 func (l *library) forgetsOldMasters() bool { return l.isNodeRedis() || l.isAsyncPy }

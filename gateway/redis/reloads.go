@@ -31,9 +31,9 @@ func mapCommand(sub []byte) string {
 
 // mapForm is all that a map takes from the connection.
 type mapForm struct {
-	command                                     string
-	self                                        *member // only for CLUSTER NODES
-	resp3, byHost, atHost, isLibrary, isAsyncPy bool
+	command                                                 string
+	self                                                    *member // only for CLUSTER NODES
+	resp3, byHost, atHost, isLibrary, isAsyncPy, scansByTag bool
 }
 
 // groupNews is all that a map takes from the hints of a group.
@@ -54,7 +54,7 @@ type mapCache struct {
 // writeMap answers one of mapCommands.
 func (c *conn) writeMap(e *respio.Encoder, command string) {
 	r := c.router
-	form := mapForm{command, nil, c.RESP3, c.byHost, c.atHost, c.isLibrary, c.isAsyncPy}
+	form := mapForm{command, nil, c.RESP3, c.byHost, c.atHost, c.isLibrary, c.isAsyncPy, c.scansByTag()}
 	if command == "nodes" {
 		form.self = c.self()
 	}

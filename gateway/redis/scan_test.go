@@ -231,6 +231,41 @@ func TestEveryMapStandsForEachGroupOnce(t *testing.T) {
 	})
 }
 
+// go-redis sends a scan for a tag only there.
+func TestSomeLibrariesGetAsASlotsMasterTheAddressThatScansIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := must(deploy.Place(deploy.Plan{Groups: rapid.IntRange(1, 12).Draw(t, "groups"), Replicas: 3, Layout: deploy.HostLayout,
+			Hosts: rapid.IntRange(3, 8).Draw(t, "hosts"), Port: 7000, Routed: true}))
+		r := NewRouter(new(rig), c, hints.NewTable(c.Groups), storeCodec)
+		for group := range c.Groups {
+			r.hints.Announce(group, rapid.IntRange(0, 2).Draw(t, "leader"), 1)
+		}
+		client := &conn{router: r, byHost: true, library: library{libName: "go-redis(,go1.26)"}}
+		var e respio.Encoder
+		client.slots(&e)
+		masters := mastersOf(t, e.Buf)
+		for _, s := range client.allShards() {
+			for _, slots := range s.slots {
+				master, home := s.servers[0].addr, c.Hosts[r.home(slots.Group)].Client
+				isAtOwnNode := master == c.Nodes[r.master(slots.Group)].Client && !slices.Contains(masters, home)
+				if !slices.Contains(masters, master) || master != home && !isAtOwnNode {
+					t.Fatalf("of the masters %v, group %d has %s, and its home is %s", masters, slots.Group, master, home)
+				}
+			}
+		}
+	})
+}
+
+func TestALibraryThatScansAcrossMapsIsSentToTheProxy(t *testing.T) {
+	for version, isRefused := range map[string]bool{"1.6.0": false, "6.1.0": false, "6.2.0": true, "7.0.0": true} {
+		r := newRig("")
+		r.send("client setinfo lib-name node-redis\nclient setinfo lib-ver " + version + "\nscan 0\ndbsize\n")
+		if taken := r.take(); strings.Contains(string(r.out), errMiscount) != isRefused || len(taken) == 0 || (len(taken) == 1) != isRefused {
+			t.Errorf("from %s, the node got %q and the client %q", version, taken, r.out)
+		}
+	}
+}
+
 func TestAHostKeepsItsAddressWhileItLeadsAnyGroup(t *testing.T) {
 	c := must(deploy.Place(deploy.Plan{Groups: 6, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 7000, Routed: true}))
 	r := NewRouter(new(rig), c, hints.NewTable(c.Groups), storeCodec)
@@ -240,7 +275,7 @@ func TestAHostKeepsItsAddressWhileItLeadsAnyGroup(t *testing.T) {
 		"[7001 7005 7025 7025 7026 7026]": {1, 5, 6, 9, 12, 15},
 	} {
 		var ports []int
-		for _, m := range r.fronts(masters, true) {
+		for _, m := range r.fronts(masters, true, false) {
 			ports = append(ports, m.port)
 		}
 		if fmt.Sprint(ports) != want {

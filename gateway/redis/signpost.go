@@ -71,7 +71,7 @@ func (v *visitor) answer(args [][]byte) bool {
 	case respio.Is(args[0], "auth"):
 		e.Error(respio.ErrWrongPass)
 	case v.isKnown && respio.Is(args[0], "cluster") && respio.Is(args[1], "shards"):
-		writeShards(e, r.allShards(false))
+		writeShards(e, r.allShards(false, false))
 	default:
 		return false
 	}

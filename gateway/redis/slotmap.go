@@ -54,11 +54,18 @@ func (r *Router) hostMember(id int) *member {
 // A host's address stands for all its home groups, and a node's for its own. So that each group is stood for
 // once, either a host is in the map and its home groups all have hosts' addresses, or it is not and
 // they all have nodes'.
-func (r *Router) fronts(masters []int, byHost bool) []*member {
+//
+// With onlyAtHome, each group's master is also the address that stands for it: a host is in the map only if it leads all its home groups.
+func (r *Router) fronts(masters []int, byHost, onlyAtHome bool) []*member {
 	hosts := r.cluster.Hosts
 	named := make([]bool, len(hosts))
 	for id := range hosts {
 		named[id] = byHost && r.mayName(id)
+	}
+	for group, master := range masters {
+		if home := r.home(group); onlyAtHome && r.cluster.Nodes[master].Host != home {
+			named[home] = false
+		}
 	}
 	for changed := byHost; changed; {
 		kept := make([]bool, len(hosts))
@@ -151,7 +158,7 @@ func (c *conn) slots(e *respio.Encoder) {
 	for group := range masters {
 		masters[group], needsStandIn[group] = o.dialledMaster(group)
 	}
-	fronts := r.fronts(masters, c.byHost)
+	fronts := r.fronts(masters, c.byHost, c.scansByTag())
 	for group := range fronts {
 		if needsStandIn[group] {
 			fronts[group] = cmp.Or(r.standIn(), fronts[group])
@@ -216,14 +223,14 @@ type server struct {
 }
 
 // allShards is what CLUSTER NODES and SHARDS report. A master has failed if it has for each of its groups.
-func (r *Router) allShards(byHost bool) (shards []*shard) {
+func (r *Router) allShards(byHost, onlyAtHome bool) (shards []*shard) {
 	o := r.outage()
 	byMaster := map[*member]*shard{}
 	masters := make([]int, r.cluster.Groups)
 	for group := range masters {
 		masters[group] = o.reportedMaster(group)
 	}
-	for group, master := range r.fronts(masters, byHost) {
+	for group, master := range r.fronts(masters, byHost, onlyAtHome) {
 		node := masters[group]
 		if byMaster[master] == nil {
 			byMaster[master] = &shard{servers: []server{{master, true, o.conditions[node] == hints.Silent}}}
@@ -243,9 +250,10 @@ func (r *Router) allShards(byHost bool) (shards []*shard) {
 	return shards
 }
 
+func (c *conn) allShards() []*shard { return c.router.allShards(c.byHost, c.scansByTag()) }
+
 func (c *conn) nodes(e *respio.Encoder) {
-	r, self := c.router, c.self()
-	shards := r.allShards(c.byHost)
+	self, shards := c.self(), c.allShards()
 	if c.atHost && !slices.ContainsFunc(shards, func(s *shard) bool { return s.servers[0].member == self }) {
 		// As a master it would be asked for its home groups, for which this map has other addresses.
 		shards[0].servers = append(shards[0].servers, server{member: self})
@@ -291,7 +299,7 @@ func (s *shard) appendLine(text []byte, i int, self *member) []byte {
 	return fmt.Appendf(text, "%s %s@%d %s %s 0 0 %d %s", m.id, m.addr, m.port, flags, master, s.term, link)
 }
 
-func (c *conn) shards(e *respio.Encoder) { writeShards(e, c.router.allShards(c.byHost)) }
+func (c *conn) shards(e *respio.Encoder) { writeShards(e, c.allShards()) }
 
 func writeShards(e *respio.Encoder, shards []*shard) {
 	e.Array(len(shards))
