@@ -1,13 +1,13 @@
 package resize_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"instep/internal/engine/process/machine"
 	"instep/internal/ops/cluster"
@@ -65,39 +65,72 @@ func TestARepairEndsTheSecretByItself(t *testing.T) {
 	}
 }
 
+// killRepair has m1 give m3's node to m4, and kills that repair. m4's supervisor is left stopped, so nothing can finish it yet.
+func (f *fleet) killRepair() {
+	f.join("m4")
+	f.instep("set", "repair_after=3s").ends(0)
+	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGSTOP)
+	f.cutPower("m3")
+	f.eventually("m1 has given m3's node away", func() bool { return f.open("m2").IsResizing() && f.open("m4").IsResizing() })
+	f.eventually("m1's supervisor has gone", func() bool { return !f.signal("m1", machine.SupervisorLock("m1"), syscall.SIGKILL) })
+	f.eventually("its repair has gone", func() bool { return !f.signal("m1", "tool", syscall.SIGKILL) })
+}
+
 func TestARepairThatIsKilledStillEndsTheSecret(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, guardedGroup)
-	f.join("m4")
-	f.instep("set", "repair_after=3s").ends(0)
-	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGSTOP) // so the repair waits for its new host
-	f.cutPower("m3")
-	f.eventually("m1 has given m3's node away", func() bool {
-		_, err := os.Stat(f.open("m1").RenewalNote())
-		return err == nil
-	})
-	f.signal("m1", "tool", syscall.SIGKILL)
+	f.killRepair()
+	f.start("m1")
 	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
 	f.eventually("m3 is forgotten", func() bool { return f.open("m1").WasRemoved("m3") })
 	f.awaitNewSecret()
 }
 
+// m1's host goes on, and so can take a secret. Nothing else of m1 runs again.
+func TestAPlainResizeEndsTheSecretWhenTheRepairerIsLost(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, guardedGroup)
+	f.killRepair()
+	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
+	f.instep("resize").ends(0)
+	if c := f.open("m2"); !c.WasRemoved("m3") || c.AcceptsDeparted() {
+		t.Error("m3 is still in the cluster, or its secret works")
+	}
+}
+
+// The spare is away for the repairer's only try, and another machine makes the next.
 func TestARepairEndsTheSecretOnceASpareIsBack(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, guardedGroup)
 	f.join("m4")
 	f.join("m5")
 	f.instep("set", "repair_after=3s").ends(0)
+	f.eventually("m1's supervisor has gone", func() bool { return !f.signal("m1", machine.SupervisorLock("m1"), syscall.SIGKILL) })
 	f.cutPower("m5")
 	f.cutPower("m3")
-	f.eventually("m3 is forgotten, and its repair has ended", func() bool {
-		isForgotten := f.open("m1").WasRemoved("m3")
-		_, isHeld := machine.Holder(f.dir("m1"), "tool")
-		return isForgotten && !isHeld
-	})
-	time.Sleep(time.Second) // or the spare might be back for the first try
+	f.eventually("the group has a leader", func() bool { return len(f.status().AtRisk) == 1 })
+	f.requireSaid(f.spawn(tool, "repair", "--dir", f.dir("m1"), "--machine", "m1", "--silent", "m3").ends(3), "still works")
 	f.start("m5")
 	f.awaitNewSecret()
+}
+
+// No supervisor runs, so only the rotation can end the secret.
+func TestARotationEndsTheSecretOfARemovedMachine(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, guardedGroup)
+	f.join("m4", "m5")
+	for _, name := range []string{"m1", "m2", "m3"} {
+		f.eventually(name+"'s supervisor has gone", func() bool { return !f.signal(name, machine.SupervisorLock(name), syscall.SIGKILL) })
+	}
+	f.cutPower("m4")
+	f.cutPower("m5")
+	f.requireSaid(f.instep("resize", "--remove", "m4", "--timeout", "3s").ends(0), "still works")
+	f.requireSaid(f.instep("rotate", "password", "--password", "the-second").ends(3), "nothing was rotated")
+	f.spawn(f.open("m5").Binary(), "host", "--dir", f.dir("m5"), "--id", fmt.Sprint(f.open("m5").HostsOf("m5")[0]))
+	f.eventually("m5 is back", func() bool { return f.stateOf("m5") == cluster.MachineSpare })
+	f.spawn(tool, "backup", "-o", f.dir("before"), "--dir", f.dir("m4")).ends(0)
+	f.instep("rotate", "password", "--password", "the-second").ends(0)
+	f.requireShutOut("m4", `no machine \"m4\"`, "the-second") // its backup has shown it the removal
 }
 
 func TestARemovedMachineKeepsNoPower(t *testing.T) {

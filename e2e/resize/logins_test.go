@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -55,4 +56,40 @@ func TestAHostThatReachesNobodyTakesNoEndedPassword(t *testing.T) {
 	f.start("m1")
 	f.eventually("it takes the new password", func() bool { return f.sendLogin(2, "second")() == "+OK" })
 	f.requireSaid(f.sendLogin(2, "first")(), "-WRONGPASS")
+}
+
+// showsMetrics reports whether a host gives its metrics for a password.
+func (f *fleet) showsMetrics(host int, password string) bool {
+	request, err := http.NewRequestWithContext(f.Context(), http.MethodGet, "http://"+f.open("tool").Hosts[host].Admin+"/metrics", nil)
+	f.must(err)
+	request.SetBasicAuth("", password)
+	response, err := http.DefaultClient.Do(request)
+	f.must(err)
+	f.must(response.Body.Close())
+	return response.StatusCode == http.StatusOK
+}
+
+func TestAHostThatMissesTheEndOfARotationTakesOnlyTheNewPassword(t *testing.T) {
+	t.Parallel()
+	for name, plan := range map[string]string{"peers": loneGroup, "alone": "groups = 3\nreplicas = 1\nno_check = true\nno_copy = true"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := found(t, "kv", 3, plan+"\npassword = 'first'")
+			f.instep("rotate", "password", "--password", "second").ends(0)
+			f.eventually("m3 takes both passwords", func() bool {
+				return f.showsMetrics(2, "first") && f.showsMetrics(2, "second") && f.sendLogin(2, "first")() == "+OK"
+			})
+			f.hang("m3")
+			f.instep("rotate", "finish").ends(3)
+			f.cutPower("m1")
+			f.cutPower("m2")
+			f.signal("m3", machine.HostLock(2), syscall.SIGCONT)
+			if f.showsMetrics(2, "first") || f.sendLogin(2, "first")() == "+OK" {
+				t.Error("it has taken the ended password")
+			}
+			if !f.showsMetrics(2, "second") || name == "alone" && f.sendLogin(2, "second")() != "+OK" {
+				t.Error("it has refused the new password")
+			}
+		})
+	}
 }

@@ -13,3 +13,13 @@
 **Tests.** `TestAHostThatWakesTakesNoEndedPassword`, `TestAHostThatReachesNobodyTakesNoEndedPassword`.
 
 **Cost.** A host in a minority answers a new client's `AUTH` with `LOADING`, where its commands got `CLUSTERDOWN`. The first login after a start or a lapse holds the host's loop for one comparison: at most 2 s, or 50 ms while its links are down. That was not timed.
+
+## The metrics, and designs that need no majority
+
+**Fix.** A host that knows of a rotation takes the old password only while it is in touch with most of a group. One without peers asks up to four other hosts, at most every 2 s, and only for a login with the old password. The new password needs nobody.
+
+**What cannot be fixed.** A host that has been cut off since before `rotate password` sees the same as one whose peers are dead and whose password has never changed. It must answer both alike. To refuse would close the metrics in every outage, and stop a design that can serve alone. `rotate finish` exits with 3 for as long as that lasts.
+
+**Cost.** During a rotation, a host in a minority refuses the old password, also before it has ended.
+
+**Test.** `TestAHostThatMissesTheEndOfARotationTakesOnlyTheNewPassword`.

@@ -12,13 +12,13 @@ To renew the secret only in `rotate finish` would have been too late: the new pa
 
 **Cost.** After `resize --remove`, other copies of the folder need the new `cluster.toml`. While a departed machine's secret works, a rotation needs every machine.
 
-**Test.** `TestARemovedMachineKeepsNoPower`, for both ways out, and `TestAReplacedMachineKeepsNoPower`.
+**Test.** `TestARemovedMachineKeepsNoPower`, for both ways out, `TestARotationEndsTheSecretOfARemovedMachine`, and `TestAReplacedMachineKeepsNoPower`.
 
 ## A repair
 
 At first a repair did not renew the secret. Nobody is there to copy the new file, so backups from another folder would have stopped. That folder and the removed disk have the same bytes, so nothing in them can tell the two apart.
 
-**Fix.** A repair renews the secret. If a machine is away, a note in `run/` has the repairer's supervisor try again.
+**Fix.** A repair renews the secret. If a machine is away, [the supervisors try again](an-interrupted-repair-never-ends-the-secret.md).
 A folder in which no host has run keeps a key in the user's folder of keys, and enrols it whenever it follows the moves (`deploy/enrol.go`). A call that meets a later secret fetches that, encrypted for the key, and is made again.
 The key goes with a computer. So it gets nothing once a machine with one of that computer's addresses is removed, or after any `replace`, which forgets the old address. `run` deletes the key of its own folder.
 

@@ -132,7 +132,8 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 func (s *server) report(ctx context.Context) *admin.Report {
 	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash,
 		Level: s.config.Design.Schema.Level, Revision: s.machine.Revision, Unproven: !s.health.fit.Load(), Backup: backupPort(s.config.Design)}
-	report.Rotation = s.machine.Current().Rotation
+	now := s.machine.Current()
+	report.Rotation, report.OldestSecret = now.Rotation, now.OldestSecret()
 	report.Unlinked = s.whyUnlinked()
 	report.State, report.Problem = s.health.state(hungAfter)
 	if report.State == "" && s.lock.Leaving() {

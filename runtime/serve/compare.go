@@ -51,22 +51,29 @@ type comparison struct {
 
 // newComparison withholds a host's passwords, if other machines may know better.
 func newComparison(m machine.Machine, host int, absent []string, log *slog.Logger) *comparison {
-	p := &comparison{machine: m, host: host, log: log, others: m.Peers(host), absent: absent,
+	p := &comparison{machine: m, host: host, log: log, absent: absent,
 		news: make(chan struct{}, 1), heard: map[int]bool{}, late: map[int]bool{}, word: deploy.Wanted{}}
 	p.asking, p.stop = context.WithCancel(context.Background())
-	if len(p.others) == 0 {
-		hosts := m.HostIDs()
-		for i := range hosts {
-			if h := m.Hosts[hosts[(host+i)%len(hosts)]]; h.Machine != m.Hosts[host].Machine && len(p.others) < mostStrangers {
-				p.others = append(p.others, h.ID)
-			}
-		}
-	}
+	p.others = p.othersIn(m.Cluster)
 	if m.Hosts[host].Machine == "" {
 		p.others = nil
 	}
 	m.WithholdPasswords(m.Password != "" && len(p.others) > 0)
 	return p
+}
+
+// othersIn gives the host's peers or, if it has none, some hosts of other machines.
+func (p *comparison) othersIn(c *deploy.Cluster) (others []int) {
+	if peers := c.Peers(p.host); len(peers) > 0 {
+		return peers
+	}
+	hosts := c.HostIDs()
+	for i := range hosts {
+		if h := c.Hosts[hosts[(p.host+i)%len(hosts)]]; h.Machine != c.Hosts[p.host].Machine && len(others) < mostStrangers {
+			others = append(others, h.ID)
+		}
+	}
+	return others
 }
 
 // askAll returns once each of the others has been heard, or has been given its time.

@@ -12,6 +12,8 @@ import (
 
 // A host that has been paused or cut off may have missed the end of a password. So it judges a login by its own
 // file only while it has never lost touch with most of a group. Otherwise the login makes it compare again.
+// If that fails, a design that serves without a majority, and the metrics, go on with the password that the host knows.
+// They refuse the one before it, which a rotation was about to end.
 
 const (
 	// touchLapse is how long a host may be out of touch. A rotation waits longer for a silent machine.
@@ -23,8 +25,8 @@ const (
 // contact says whether a host's passwords are current. Any goroutine may use it.
 type contact struct {
 	comparison *comparison
-	// needsMost says that the design serves only with a majority, so that refusing a login without one costs nothing.
-	needsMost bool
+	// isLone says that the host has no peers, and goes by most of the others that it compares with.
+	isLone bool
 
 	mu       sync.Mutex
 	until    time.Time     // the passwords are current
@@ -33,17 +35,26 @@ type contact struct {
 	waitEnds time.Time     // for that
 }
 
-// newContact has the host's logins consult it.
+// newContact has the host's logins consult it. needsMost says that the design serves only with a majority,
+// so that refusing a login without one costs nothing.
 func newContact(p *comparison, needsMost bool) *contact {
-	t := &contact{comparison: p, needsMost: needsMost}
+	t := &contact{comparison: p}
+	review := deploy.Review{Any: func() bool { return t.review() || !needsMost }, Last: t.review}
+	if len(p.machine.Peers(p.host)) == 0 {
+		review.Last = (&contact{comparison: p, isLone: true, isLinked: true}).review
+	}
 	if p.machine.Password != "" && len(p.others) > 0 {
-		p.machine.ReviewPasswordsWith(t.review)
+		p.machine.ReviewPasswordsWith(review)
 	}
 	return t
 }
 
 // coversGroup reports whether some hosts, with this one, are most of one of its groups.
 func (t *contact) coversGroup(c *deploy.Cluster, counts func(host int) bool) bool {
+	if t.isLone {
+		others := t.comparison.othersIn(c)
+		return 2*len(slices.DeleteFunc(slices.Clone(others), counts)) <= len(others)
+	}
 	nodes := c.NodesOn(t.comparison.host)
 	return len(nodes) == 0 || slices.ContainsFunc(nodes, func(n deploy.Node) bool { return t.comparison.areMost(c, n.Group, counts) })
 }
@@ -62,7 +73,7 @@ func (t *contact) sample(c *deploy.Cluster, isWell func(peer int) bool) {
 	}
 }
 
-// review brings the passwords up to date if it can, and reports whether a login may be judged by them.
+// review brings the passwords up to date if it can, and reports whether they are.
 func (t *contact) review() bool {
 	round, waitEnds := t.join()
 	if round == nil {
@@ -74,7 +85,7 @@ func (t *contact) review() bool {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return !t.needsMost || time.Now().Before(t.until)
+	return time.Now().Before(t.until)
 }
 
 // join gives the running comparison, which it may begin, or nil if none is needed.
@@ -99,10 +110,7 @@ func (t *contact) compare(round chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	began, c := time.Now(), t.comparison.machine.Current()
-	others := c.Peers(t.comparison.host)
-	if len(others) == 0 {
-		others = t.comparison.others
-	}
+	others := t.comparison.othersIn(c)
 	heard := map[int]bool{}
 	admin.Each(others, func(other int) error {
 		if err := t.comparison.compareWith(ctx, other); err != nil {
@@ -118,8 +126,12 @@ func (t *contact) compare(round chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// A pause in the middle of the round leaves the touch lapsed.
-	if t.coversGroup(c, func(host int) bool { return heard[host] }) && time.Since(began) < admin.AskTimeout+touchLapse {
+	isCovered := t.coversGroup(c, func(host int) bool { return heard[host] })
+	if isCovered && time.Since(began) < admin.AskTimeout+touchLapse {
 		t.until = time.Now().Add(touchLapse)
+	}
+	if t.isLone { // it has no links to sample
+		t.isLinked = isCovered
 	}
 	if close(round); t.round == round {
 		t.round = nil

@@ -20,15 +20,26 @@ const (
 	copiesPause = 200 * time.Millisecond
 )
 
-// reassignChecks gives the shares to the machines that now hold nodes, and takes some others out of the cluster.
-func (r *resize) reassignChecks(ctx context.Context, forgotten []string) error {
-	reassign := reassigning(nil, forgotten)
-	if next, err := reassign(r.Cluster); err != nil || len(r.ShareRows) == 0 || !r.LacksMovesOf(next.Roster()) {
+// settlement is what ends with a hand-over of the checking.
+type settlement struct {
+	arrived   []int    // the pending hosts
+	forgotten []string // the machines that leave the cluster
+}
+
+// isOvertaken reports whether another command has begun a move, or has settled these.
+func (s settlement) isOvertaken(c *deploy.Cluster) bool {
+	return !slices.Equal(c.Pending(), s.arrived) || len(s.arrived) == 0 && c.IsResizing()
+}
+
+// reassignChecks gives the shares to the machines that now hold nodes, and makes a settlement.
+func (r *resize) reassignChecks(ctx context.Context, s settlement) error {
+	reassign := s.reassigning(nil)
+	if next, err := reassign(r.Cluster); err != nil || len(r.ShareRows)+len(s.arrived) == 0 || !r.LacksMovesOf(next.Roster()) {
 		return err
 	}
 	r.Progress("handing the checking over")
 	if !r.awaitCheckers(ctx) {
-		if err := r.handCopiesOver(ctx, forgotten); err != nil {
+		if err := r.handCopiesOver(ctx, s); err != nil {
 			return err
 		}
 	}
@@ -37,9 +48,10 @@ func (r *resize) reassignChecks(ctx context.Context, forgotten []string) error {
 }
 
 // reassigning is that change. staying has, by share, the former checkers that are to come after its new ones.
-func reassigning(staying map[int][]string, forgotten []string) func(*deploy.Cluster) (*deploy.Cluster, error) {
+// The settlement then waits for a further change.
+func (s settlement) reassigning(staying map[int][]string) func(*deploy.Cluster) (*deploy.Cluster, error) {
 	return func(c *deploy.Cluster) (*deploy.Cluster, error) {
-		if c.IsResizing() { // another command has begun one
+		if s.isOvertaken(c) {
 			return c, nil
 		}
 		shares := verdict.Reassign(c)
@@ -52,7 +64,12 @@ func reassigning(staying map[int][]string, forgotten []string) func(*deploy.Clus
 		}
 		reassigned := *c
 		reassigned.ShareRows = verdict.Rows(shares)
-		return reassigned.Settle(forgotten...)
+		if len(staying) > 0 {
+			return reassigned.Revised(func(*deploy.Roster) {})
+		}
+		return reassigned.Settle(slices.DeleteFunc(slices.Clone(s.forgotten), func(name string) bool {
+			return slices.ContainsFunc(c.Nodes, func(n deploy.Node) bool { return n.Goal == name })
+		})...)
 	}
 }
 
@@ -68,12 +85,12 @@ func (r *resize) awaitCheckers(ctx context.Context) bool {
 }
 
 // handCopiesOver has the new checkers take from the former ones what power cuts and lost disks took from the hosts' logs.
-func (r *resize) handCopiesOver(ctx context.Context, forgotten []string) error {
-	staying := r.keepersOfLostLogs(ctx, forgotten)
+func (r *resize) handCopiesOver(ctx context.Context, s settlement) error {
+	staying := r.keepersOfLostLogs(ctx, s.forgotten)
 	if len(staying) == 0 {
 		return ctx.Err()
 	}
-	if err := r.revise(ctx, reassigning(staying, nil)); err != nil {
+	if err := r.revise(ctx, s.reassigning(staying)); err != nil {
 		return err
 	}
 	r.spread(ctx)
@@ -82,13 +99,13 @@ func (r *resize) handCopiesOver(ctx context.Context, forgotten []string) error {
 	awaited := verdict.Reassign(r.Cluster)
 	_, err := r.awaitInRound(ctx, func(*Status) (bool, error) {
 		handover := watch.Handover{Cluster: r.Cluster, Client: r.admin}
-		awaited = slices.DeleteFunc(awaited, func(s verdict.Share) bool { return staying[s.ID] == nil || handover.IsDone(ctx, s) })
-		return len(awaited) == 0 || r.IsResizing(), nil
+		awaited = slices.DeleteFunc(awaited, func(share verdict.Share) bool { return staying[share.ID] == nil || handover.IsDone(ctx, share) })
+		return len(awaited) == 0 || s.isOvertaken(r.Cluster), nil
 	})
 	if _, isLate := errors.AsType[*NotReady](err); isLate {
 		return &Unfinished{"The nodes have moved, but the new checkers have yet to take the former ones' copies of lost logs.\nRun the same command again."}
 	} else if errors.Is(err, errOvertaken) {
-		return r.handCopiesOver(ctx, forgotten)
+		return r.handCopiesOver(ctx, s)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"instep/internal/engine/process/deploy"
@@ -15,26 +14,27 @@ import (
 const machinesPerRepair = 10
 
 // Repair is the Resize that a machine, the actor, begins by itself when others have been silent for repair_after.
-// It removes one of them, and then ends the secret. With none, it clears up after one that was interrupted. See journal/repair.md.
+// It removes one of them, and then ends the secret. With none, it takes the next step of one that any machine has left unfinished.
+// See journal/repair.md.
 func (f *Folder) Repair(ctx context.Context, actor string, silent []string, o ResizeOptions) (result *Resized, err error) {
 	result = &Resized{Result: "ok"}
-	if len(silent) > 0 {
-		result, err = f.removeSilent(ctx, actor, silent, o)
-	} else if len(f.VotedOut()) > 0 {
+	switch {
+	case len(silent) > 0:
+		if result, err = f.removeSilent(ctx, actor, silent, o); err != nil {
+			return nil, err
+		}
+	case len(f.VotedOut()) > 0:
 		return result, f.withdrawOwnVote(ctx)
-	} else if name, _ := os.ReadFile(f.RenewalNote()); len(f.HostsOf(string(name))) > 0 && len(f.NodesOf(string(name))) == 0 {
-		result, err = f.finishRepair(ctx, string(name), o)
+	case len(f.GivenUp()) > 0:
+		return result, f.finishRepair(ctx, actor, o)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if f.AcceptsDeparted() && (len(silent) > 0 || exists(f.RenewalNote())) {
+	if f.OwesRenewal() || len(silent) > 0 && f.AcceptsDeparted() {
 		if err := f.renewSecret(ctx, f.HostIDs(), nil); err != nil {
 			return nil, fmt.Errorf("the secret on the removed machine's disk still works: %w", err)
 		}
 		result.Warning = "The cluster has a new secret."
 	}
-	return result, os.RemoveAll(f.RenewalNote())
+	return result, nil
 }
 
 func (f *Folder) removeSilent(ctx context.Context, actor string, silent []string, o ResizeOptions) (*Resized, error) {
@@ -78,9 +78,6 @@ func (f *Folder) removeSilent(ctx context.Context, actor string, silent []string
 		return nil, err
 	}
 	f.spread(ctx)
-	if err := deploy.WriteFile(f.RenewalNote(), []byte(o.Removed[0]), 0o600); err != nil {
-		o.Progress("the secret will not be renewed if this is interrupted: %v", err)
-	}
 	if len(f.Pending()) > 0 { // a resize would soon give up on a new host that has yet to start
 		if err := (&resize{Folder: f, ResizeOptions: o}).round(ctx); err != nil {
 			return nil, err
@@ -89,15 +86,27 @@ func (f *Folder) removeSilent(ctx context.Context, actor string, silent []string
 	return f.resizeLocked(ctx, o)
 }
 
-// finishRepair takes up a repair that has given a machine's nodes to others, and has yet to forget that machine.
-func (f *Folder) finishRepair(ctx context.Context, name string, o ResizeOptions) (*Resized, error) {
+// finishRepair settles the moves that have begun, if they are over. It begins no other.
+func (f *Folder) finishRepair(ctx context.Context, actor string, o ResizeOptions) error {
+	// It waits for nothing under the lock, which an operator may need to make the groups whole.
+	if f.firstRunning(ctx, f.ofActiveMachines(f.HostIDs())) != actor {
+		return errors.New("another machine is to finish the repair")
+	} else if !f.areWhole(f.Status(ctx), f.Pending(), nil) {
+		return errors.New("a group that is being rebuilt lacks a node")
+	}
 	unlock, err := f.lock()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer unlock()
-	o.Removed = []string{name}
-	return f.resizeLocked(ctx, o)
+	if len(f.GivenUp()) == 0 {
+		return nil
+	}
+	r := &resize{Folder: f, ResizeOptions: o}
+	if err := r.round(ctx); err != nil {
+		return err
+	}
+	return r.reassignChecks(ctx, settlement{})
 }
 
 // repairerOf gives the first machine that shares a group with another, and runs its nodes.
@@ -107,9 +116,14 @@ func (f *Folder) repairerOf(ctx context.Context, name string) string {
 		peers = append(peers, f.Peers(host)...)
 	}
 	slices.Sort(peers)
-	for _, peer := range slices.Compact(peers) {
-		if report, err := f.admin.Status(ctx, peer); err == nil && report.State == "" {
-			return f.Hosts[peer].Machine
+	return f.firstRunning(ctx, slices.Compact(peers))
+}
+
+// firstRunning gives the machine of the first of some hosts that runs steps.
+func (f *Folder) firstRunning(ctx context.Context, hosts []int) string {
+	for _, host := range hosts {
+		if report, err := f.admin.Status(ctx, host); err == nil && report.State == "" {
+			return f.Hosts[host].Machine
 		}
 	}
 	return ""

@@ -62,7 +62,7 @@ func (f *Folder) Resize(ctx context.Context, o ResizeOptions) (*Resized, error) 
 	}
 	defer unlock()
 	result, err := f.resizeLocked(ctx, o)
-	if err == nil && len(o.Removed) > 0 && f.AcceptsDeparted() {
+	if err == nil && len(o.Removed)+len(result.Forgotten) > 0 && f.findDepartedSecret(ctx) {
 		result.Warning, err = f.endDeparted(ctx, f.HostIDs(), nil)
 	}
 	return result, err
@@ -76,21 +76,22 @@ func (f *Folder) resizeLocked(ctx context.Context, o ResizeOptions) (_ *Resized,
 	r.describe()
 	before := r.Table
 	result := &Resized{Result: "ok"}
-	result.Forgotten = r.machinesOf(slices.Sorted(maps.Keys(r.dead)))
+	dead := r.machinesOf(slices.Sorted(maps.Keys(r.dead)))
 	r.spread(ctx)
-	// No machine is forgotten while another command has moves under way.
-	for isDue := true; isDue; isDue = err == nil && len(result.Forgotten) > 0 && r.IsResizing() {
+	// No dead spare is forgotten while another command has moves under way.
+	for isDue := true; isDue; isDue = err == nil && len(dead) > 0 && r.IsResizing() {
 		for r.IsResizing() {
 			if err := r.round(ctx); err != nil {
 				return nil, err
 			}
 		}
-		err = r.reassignChecks(ctx, result.Forgotten)
+		err = r.reassignChecks(ctx, settlement{forgotten: dead})
 	}
 	if i := slices.IndexFunc(r.Removed, func(name string) bool { return len(r.NodesOf(name)) > 0 }); i >= 0 && err == nil {
 		return nil, &Unfinished{fmt.Sprintf("The resize is not finished: another command has changed its plan, and %s still holds %s.\nRun the same command again.",
 			r.Removed[i], diag.Count(len(r.NodesOf(r.Removed[i])), "node"))}
 	}
+	result.Forgotten = slices.DeleteFunc(before.Machines(), func(name string) bool { return !r.WasRemoved(name) })
 	for id, n := range before.Nodes {
 		if n.Host != r.Nodes[id].Host || before.Hosts[n.Host].IsPending() {
 			result.Moved++
@@ -268,8 +269,8 @@ func (r *resize) describe() {
 }
 
 // round takes the resize one step on.
-func (r *resize) round(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+func (r *resize) round(whole context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(whole, r.Timeout)
 	defer cancel()
 	sources := slices.DeleteFunc(r.HostIDs(), func(h int) bool {
 		return !slices.ContainsFunc(r.NodesOn(h), func(n deploy.Node) bool { return n.Goal != "" })
@@ -280,7 +281,10 @@ func (r *resize) round(ctx context.Context) (err error) {
 		r.Progress("rebuilding the nodes of %s from their groups", strings.Join(r.machinesOf(dead), ", "))
 		err = r.revise(ctx, func(c *deploy.Cluster) (*deploy.Cluster, error) { return c.Fork(dead, placement.Rebuilding) })
 	case len(r.Pending()) > 0:
-		err = r.finishMoves(ctx)
+		pending := r.Pending()
+		if err = r.awaitMoves(ctx, pending); err == nil {
+			err = r.settle(whole, pending)
+		}
 	default:
 		slices.Reverse(sources) // as for a restart
 		rounds := r.rounds(sources)
@@ -292,7 +296,7 @@ func (r *resize) round(ctx context.Context) (err error) {
 	} else if errors.Is(err, errOvertaken) {
 		return nil
 	}
-	r.spread(ctx)
+	r.spread(whole)
 	return err
 }
 
@@ -350,9 +354,8 @@ func (r *resize) beginMoves(ctx context.Context, sources []int) error {
 	return err
 }
 
-// finishMoves waits for the moves that have begun, and notes that they are over.
-func (r *resize) finishMoves(ctx context.Context) error {
-	pending := r.Pending()
+// awaitMoves waits for the moves to some hosts.
+func (r *resize) awaitMoves(ctx context.Context, pending []int) error {
 	var hosts []int
 	for _, host := range pending {
 		hosts = append(hosts, host, r.Hosts[host].Parent)
@@ -365,8 +368,27 @@ func (r *resize) finishMoves(ctx context.Context) error {
 		return err
 	}
 	_, err = r.awaitInRound(ctx, func(s *Status) (bool, error) { return r.haveCaughtUp(s, back, hosts, nil), nil })
-	if err != nil {
-		return err
+	return err
+}
+
+// settle notes that the moves to some hosts are over. Only those say which machines have been given up,
+// so the same change forgets the ones that are still silent.
+func (r *resize) settle(ctx context.Context, pending []int) error {
+	var hosts []int
+	for _, name := range r.GivenUp() {
+		hosts = append(hosts, r.HostsOf(name)...)
+	}
+	if len(hosts) > 0 {
+		lost, _, err := r.findLost(ctx, hosts, min(lostAfter, r.Timeout))
+		if err != nil {
+			return err
+		}
+		isBack := func(name string) bool {
+			return slices.ContainsFunc(r.HostsOf(name), func(h int) bool { return !lost[h] })
+		}
+		if gone := slices.DeleteFunc(r.GivenUp(), isBack); len(gone) > 0 {
+			return r.reassignChecks(ctx, settlement{pending, gone})
+		}
 	}
 	return r.revise(ctx, func(c *deploy.Cluster) (*deploy.Cluster, error) {
 		if !slices.Equal(c.Pending(), pending) { // another command has gone on

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	logs "instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/admin"
@@ -72,13 +73,31 @@ func (f *Folder) endDeparted(ctx context.Context, hosts []int, excused []string)
 func (f *Folder) shutOutDeparted(ctx context.Context) error {
 	f.passOverHung(ctx)
 	held, silent := f.survey(ctx, f.HostIDs())
-	if err := f.buildOnSurvey(held, silent, nil); err != nil || !f.AcceptsDeparted() {
+	if err := f.buildOnSurvey(held, silent, nil); err != nil || !f.findDepartedSecret(ctx) {
 		return err
 	}
 	if err := f.renewSecret(ctx, f.HostIDs(), nil); err != nil {
 		return fmt.Errorf("nothing was rotated, since a machine that has left could fetch the new credentials until all others have a new secret: %w", err)
 	}
 	return nil
+}
+
+// findDepartedSecret reports whether a host that answers takes the secret of a machine that has left. The folder's own file
+// may be a stage ahead of the hosts' or behind them, and counts only if none answers.
+func (f *Folder) findDepartedSecret(ctx context.Context) bool {
+	departures, hosts := f.Departures(), f.HostIDs()
+	if departures == 0 {
+		return false
+	}
+	var isFound atomic.Bool
+	silent := admin.Each(hosts, func(host int) error {
+		report, err := f.admin.Status(ctx, host)
+		if err == nil && report.OldestSecret < departures {
+			isFound.Store(true)
+		}
+		return err
+	})
+	return isFound.Load() || len(silent) == len(hosts) && f.AcceptsDeparted()
 }
 
 // isOfRemovedMachine reports whether hosts have run in the folder, and all of those have left with their machines.

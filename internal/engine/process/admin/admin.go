@@ -81,6 +81,8 @@ type Report struct {
 	Revision int       `json:"revision"`           // of its cluster file
 	Rotation int       `json:"rotation,omitempty"` // of its credentials
 	Design   string    `json:"design"`             // the schema's hash
+	// OldestSecret is the lowest age of the secrets that it takes.
+	OldestSecret int `json:"oldest_secret,omitempty"`
 	// Level is the highest level of features that the design knows.
 	Level int64 `json:"level,omitempty"`
 	// State is empty if the host runs steps. Otherwise Problem says more, and there are no Nodes.
@@ -222,6 +224,7 @@ func (c *Client) status(ctx context.Context, host int, path string) (*Report, er
 	} else if r.State != Hung {
 		c.givenUp.Delete(host)
 	}
+	_ = c.cluster.EndSecretsBelow(r.OldestSecret) // the next report tries again
 	return r, nil
 }
 
@@ -428,7 +431,7 @@ func (c *Client) call(ctx context.Context, host int, path string, in, out any) e
 
 // send makes a request, and makes it again if it was turned down for a secret whose successor the folder can fetch.
 func (c *Client) send(ctx context.Context, host int, path string, in any) (*http.Response, error) {
-	shown := c.cluster.SecretAge()
+	shown, shownAge := c.cluster.Current().Secret, c.cluster.SecretAge()
 	request, err := c.request(ctx, host, path, in)
 	if err != nil {
 		return nil, err
@@ -437,7 +440,10 @@ func (c *Client) send(ctx context.Context, host int, path string, in any) (*http
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err
-	} else if age := secretAgeOf(response); age <= shown || !c.followSecret(ctx, age) || response.StatusCode != http.StatusUnauthorized {
+	}
+	// Of two renewals at once, the one that loses leaves its folder with another secret of the same age.
+	age, isRefused := secretAgeOf(response), response.StatusCode == http.StatusUnauthorized
+	if isBehind := age > shownAge || age == shownAge && age > 0 && isRefused; !isBehind || !c.followSecret(ctx, shown, age) || !isRefused {
 		return response, nil
 	}
 	_ = response.Body.Close() // it has only the refusal

@@ -26,11 +26,12 @@ type fetching struct {
 	refusedAt time.Time
 }
 
-// followSecret has an enrolled folder fetch the secret, if a host has one of a higher age. It reports whether the folder has that now.
-func (c *Client) followSecret(ctx context.Context, age int) bool {
+// followSecret has an enrolled folder fetch a secret of some age, in place of one that it has shown. It reports whether the folder has that now.
+func (c *Client) followSecret(ctx context.Context, shown string, age int) bool {
+	isFetched := func() bool { return age <= c.cluster.SecretAge() && c.cluster.Current().Secret != shown }
 	c.fetching.Lock()
 	defer c.fetching.Unlock()
-	if age <= c.cluster.SecretAge() {
+	if isFetched() {
 		return true
 	}
 	key, err := c.cluster.FolderKey()
@@ -42,12 +43,12 @@ func (c *Client) followSecret(ctx context.Context, age int) bool {
 	now := c.cluster.Current()
 	Each(now.OnePerMachine(now.HostIDs()), func(host int) error {
 		err := c.fetchSecrets(asking, host, key)
-		if age <= c.cluster.SecretAge() {
+		if isFetched() {
 			cancel()
 		}
 		return err
 	})
-	has := age <= c.cluster.SecretAge()
+	has := isFetched()
 	if !has && ctx.Err() == nil {
 		c.fetching.refusedAt = time.Now()
 	}

@@ -25,7 +25,7 @@ type watchedFile struct {
 	dir, id string
 	// withheld says that the file may be an earlier copy, so that its passwords may have ended.
 	withheld atomic.Bool
-	review   atomic.Pointer[func() bool]
+	review   atomic.Pointer[Review]
 
 	mu     sync.Mutex
 	seen   os.FileInfo
@@ -94,8 +94,16 @@ func (c *Cluster) Knowing(host int) *Cluster {
 // WithholdPasswords says whether this process is to accept no password at all. The cluster must come from Load.
 func (c *Cluster) WithholdPasswords(withheld bool) { c.TLS.file.withheld.Store(withheld) }
 
-// ReviewPasswordsWith gives ReviewPasswords a way to ask other machines. The cluster must come from Load.
-func (c *Cluster) ReviewPasswordsWith(review func() bool) { c.TLS.file.review.Store(&review) }
+// Review asks other machines whether a process's passwords have ended. Each function may wait for them.
+type Review struct {
+	// Any reports whether a login may be judged by the cluster file.
+	Any func() bool
+	// Last reports whether the LastPassword is known not to have ended.
+	Last func() bool
+}
+
+// ReviewPasswordsWith gives ReviewPasswords and Accepts a Review. The cluster must come from Load.
+func (c *Cluster) ReviewPasswordsWith(review Review) { c.TLS.file.review.Store(&review) }
 
 // ReviewPasswords comes before Accepts, and may wait for other machines. It reports whether a client's login can be judged now.
 func (c *Cluster) ReviewPasswords() bool {
@@ -103,21 +111,27 @@ func (c *Cluster) ReviewPasswords() bool {
 		return true
 	}
 	review := c.TLS.file.review.Load()
-	return !c.TLS.file.withheld.Load() && (review == nil || (*review)())
+	return !c.TLS.file.withheld.Load() && (review == nil || review.Any())
 }
 
-// Accepts reports whether a client may use a password.
+// Accepts reports whether a client may use a password. For the LastPassword it may wait for other machines.
 func (c *Cluster) Accepts(password string) bool {
-	if c.TLS.file != nil && c.TLS.file.withheld.Load() {
-		return false
+	var review *Review
+	if c.TLS.file != nil {
+		if review = c.TLS.file.review.Load(); c.TLS.file.withheld.Load() {
+			return false
+		}
 	}
-	c = c.Current()
 	given := sha256.Sum256([]byte(password))
 	is := func(known string) bool {
 		wanted := sha256.Sum256([]byte(known))
 		return subtle.ConstantTimeCompare(given[:], wanted[:]) == 1
 	}
-	return is(c.Password) || c.LastPassword != "" && is(c.LastPassword)
+	isLast := func() bool {
+		last := c.Current().LastPassword
+		return last != "" && is(last)
+	}
+	return is(c.Current().Password) || isLast() && (review == nil || review.Last() && isLast())
 }
 
 // PasswordCheck is ReviewPasswords and Accepts, or nil if clients need no password.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,10 +31,10 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	removals := next.removals()
 	if known := c.Current(); next.edition().lags(known.edition()) {
 		// Someone has put an earlier copy in the file's place, or one that has only some of the changes.
 		next.takeLaterSecrets(append([]string{known.Secret}, known.OtherSecrets...))
-		next.OtherSecrets = slices.DeleteFunc(slices.Clone(next.OtherSecrets), func(s string) bool { return ageOf(s) < known.oldestSecret() })
 		if next.Rotation > known.Rotation { // no machine need have confirmed that rotation, and its password may have ended
 			next.TLS.CertRotation = min(next.TLS.CertRotation, known.TLS.CertRotation)
 			next.TLS.Cert, next.TLS.Key = known.TLS.Cert, known.TLS.Key
@@ -59,6 +58,11 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 	} else if bytes.Equal(before, after) {
 		return next, errors.Join(SyncDir(c.Dir), next.renewKept()) // whoever saved this may have been killed before it was durable
 	}
+	if next.removals() > removals {
+		if err := next.noteRenewal(); err != nil {
+			return nil, err
+		}
+	}
 	defer c.Current() // so that this process knows the new edition before anyone can put an earlier one in its place
 	if err := next.Save(); err != nil {
 		return nil, err
@@ -70,7 +74,7 @@ func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
 type edition struct{ revision, rotation, secret, oldestSecret int }
 
 func (c *Cluster) edition() edition {
-	return edition{c.Revision, c.Rotation, ageOf(c.Secret), c.oldestSecret()}
+	return edition{c.Revision, c.Rotation, ageOf(c.Secret), c.OldestSecret()}
 }
 
 func (e edition) lags(other edition) bool {

@@ -131,10 +131,11 @@ func (c *Cluster) enrolled() (all []enrolment) {
 	return all
 }
 
-// Enrol has the machine remember the folder that has made a request.
+// Enrol has the machine remember the folder that has made a request. It passes over all while the secret of a machine
+// that has left still works, since a copy of that one's cluster file would be given every later secret.
 func (c *Cluster) Enrol(request []byte) error {
 	var e enrolment
-	if err := c.open(request, &e); err != nil {
+	if err := c.open(request, &e); err != nil || c.Current().AcceptsDeparted() {
 		return err
 	}
 	e.Replacements = c.Current().replacements()
@@ -159,6 +160,8 @@ func (c *Cluster) SecretsFor(ctx context.Context, name []byte) ([]byte, error) {
 	i := slices.IndexFunc(all, func(e enrolment) bool { return bytes.Equal(nameOfKey(e.Public), name) })
 	if i < 0 || all[i].Replacements != c.replacements() || c.hasRemovedOneOf(ctx, all[i].Addresses) {
 		return nil, errors.New("that folder is not enrolled")
+	} else if ageOf(c.highestSecret()) > c.Departures() {
+		return nil, errors.New("this machine has yet to hear which one has left")
 	}
 	public, err := SecretKEM.NewPublicKey(all[i].Public)
 	if err != nil {
@@ -189,7 +192,9 @@ func (c *Cluster) TakeSecrets(k FolderKey, sealed []byte) error {
 		return err
 	}
 	_, err = c.Edit(func(saved *Cluster) error {
-		saved.takeLaterSecrets(secrets)
+		if len(secrets) > 0 && compareSecrets(secrets[0], saved.Secret) > 0 { // of the same age, if a rival's renewal has won
+			saved.Secret, saved.OtherSecrets = secrets[0], secrets[1:]
+		}
 		return nil
 	})
 	return err

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -49,5 +50,35 @@ func TestWhichFoldersAreGivenALaterSecret(t *testing.T) {
 	}
 	requireGiven(func(*Roster) {}, map[string]bool{"on m2": true, "elsewhere": true})
 	requireGiven(func(r *Roster) { r.Hosts[1].Stage = placement.Closed }, map[string]bool{"elsewhere": true})
+	keys["with m2's file"] = keyAt("192.0.2.8")
+	requireGiven(func(*Roster) {}, map[string]bool{"elsewhere": true})
+
+	// The secret is of a departure that this machine has not heard of.
+	_, err = c.Edit(func(saved *Cluster) error { return saved.TakeSecret("2.next", AcceptSecret) })
+	must(err)
+	requireGiven(func(*Roster) {}, nil)
 	requireGiven(func(r *Roster) { r.Hosts[0].Generation++ }, nil)
+}
+
+// savedCluster gives a cluster of one machine in a folder of its own, with some secrets.
+func savedCluster(t *testing.T, secrets ...string) *Cluster {
+	c, err := Place(Plan{Groups: 1, Replicas: 1, Layout: NodeLayout, Port: DefaultPort, Machines: []Machine{{Name: "m1", Address: "127.0.0.1"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Dir, c.Secret, c.OtherSecrets = t.TempDir(), secrets[0], secrets[1:]
+	if err := errors.Join(c.Save(), os.Mkdir(filepath.Join(c.Dir, "run"), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestAFileWithAnEndedSecretDoesNotBringItBack(t *testing.T) {
+	c := savedCluster(t, "1.new")
+	err := c.RecallCredentials()
+	c.OtherSecrets = []string{"ended"}
+	err = errors.Join(err, c.Save(), c.RecallCredentials())
+	if now, unread := Load(c.Dir); err != nil || unread != nil || len(now.OtherSecrets) > 0 {
+		t.Errorf("the ended secret is back: %v, %v", err, unread)
+	}
 }

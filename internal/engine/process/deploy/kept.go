@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // A machine keeps a second copy of its credentials and secrets. Otherwise an earlier cluster file, which
@@ -47,7 +48,8 @@ func (c *Cluster) renewKept() error {
 	}
 	var last kept
 	if json.Unmarshal(before, &last) == nil && last.ID == c.ID && len(last.Secrets) > 0 &&
-		(last.Credentials.Rotation > c.Rotation || ageOf(last.Secrets[0]) > ageOf(c.Secret)) {
+		(last.Credentials.Rotation > c.Rotation || ageOf(last.Secrets[0]) > ageOf(c.Secret) ||
+			ageOf(slices.MinFunc(last.Secrets, compareSecrets)) > c.OldestSecret()) {
 		return nil
 	}
 	after, _ := json.Marshal(kept{c.ID, append([]string{c.Secret}, c.OtherSecrets...), c.credentials()}) // its types cannot fail

@@ -46,8 +46,9 @@ func mac(secret string, message []byte) []byte {
 }
 
 // Departures is how often a host has been replaced, or has left the cluster with its machine. It never falls.
-func (c *Cluster) Departures() int {
-	count := c.replacements()
+func (c *Cluster) Departures() int { return c.replacements() + c.removals() }
+
+func (c *Cluster) removals() (count int) {
 	for _, h := range c.Hosts {
 		if c.WasRemoved(h.Machine) {
 			count++
@@ -69,7 +70,7 @@ func (c *Cluster) WasRemoved(machine string) bool {
 }
 
 // AcceptsDeparted reports whether a secret still works that is on the disk of a machine which has left.
-func (c *Cluster) AcceptsDeparted() bool { return c.oldestSecret() < c.Departures() }
+func (c *Cluster) AcceptsDeparted() bool { return c.OldestSecret() < c.Departures() }
 
 // SecretAge is the number of Departures before the secret that the cluster shows now.
 func (c *Cluster) SecretAge() int { return ageOf(c.Current().Secret) }
@@ -83,8 +84,8 @@ func ageOf(secret string) int {
 	return age
 }
 
-// oldestSecret is the lowest age of a secret in c.
-func (c *Cluster) oldestSecret() int {
+// OldestSecret is the lowest age of a secret in c.
+func (c *Cluster) OldestSecret() int {
 	return ageOf(slices.MinFunc(append([]string{c.Secret}, c.OtherSecrets...), compareSecrets))
 }
 
@@ -93,9 +94,13 @@ func compareSecrets(a, b string) int {
 	return cmp.Or(cmp.Compare(ageOf(a), ageOf(b)), cmp.Compare(a, b))
 }
 
+func (c *Cluster) highestSecret() string {
+	return slices.MaxFunc(append([]string{c.Secret}, c.OtherSecrets...), compareSecrets)
+}
+
 // SoundSecret gives a secret that no machine has had which has left: the highest that the cluster accepts, or else a new one.
 func (c *Cluster) SoundSecret() string {
-	if highest := slices.MaxFunc(append([]string{c.Secret}, c.OtherSecrets...), compareSecrets); ageOf(highest) >= c.Departures() {
+	if highest := c.highestSecret(); ageOf(highest) >= c.Departures() {
 		return highest
 	}
 	return fmt.Sprint(c.Departures(), ".", rand.Text())
@@ -122,9 +127,28 @@ func (c *Cluster) TakeSecret(secret string, stage SecretStage) error {
 	return nil
 }
 
-// takeLaterSecrets takes the Secrets of another copy of the cluster file, if that shows a later one.
+// takeLaterSecrets takes the Secrets of another copy of the cluster file, if that shows a later one, and drops those that it has ended.
 func (c *Cluster) takeLaterSecrets(secrets []string) {
-	if len(secrets) > 0 && ageOf(secrets[0]) > ageOf(c.Secret) {
+	if len(secrets) == 0 {
+		return
+	} else if ageOf(secrets[0]) > ageOf(c.Secret) {
 		c.Secret, c.OtherSecrets = secrets[0], secrets[1:]
 	}
+	c.dropSecretsBelow(ageOf(slices.MinFunc(secrets, compareSecrets)))
+}
+
+func (c *Cluster) dropSecretsBelow(age int) {
+	c.OtherSecrets = slices.DeleteFunc(slices.Clone(c.OtherSecrets), func(s string) bool { return ageOf(s) < age })
+}
+
+// EndSecretsBelow drops the OtherSecrets below a host's OldestSecret from the file. No machine shows one of those any more.
+func (c *Cluster) EndSecretsBelow(age int) error {
+	if !slices.ContainsFunc(c.Current().OtherSecrets, func(s string) bool { return ageOf(s) < age }) {
+		return nil
+	}
+	_, err := c.Edit(func(saved *Cluster) error {
+		saved.dropSecretsBelow(age)
+		return nil
+	})
+	return err
 }

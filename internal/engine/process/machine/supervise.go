@@ -83,6 +83,7 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 	behind := make(chan struct{})
 	keepers.Go(func() { m.catchUpWhenBehind(ctx, name, behind, log) })
 	keepers.Go(func() { m.repairWhenSilent(ctx, name, log) })
+	keepers.Go(func() { m.finishWhenAbandoned(ctx, name, log) })
 	log.Info("supervising", "machine", name, "hosts", len(hosts))
 	err = m.followRoster(ctx, hosts[0], behind, log)
 	cancel()

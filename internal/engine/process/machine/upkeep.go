@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -42,11 +41,24 @@ func (m Machine) catchUpWhenBehind(ctx context.Context, machine string, behind <
 	}
 }
 
-// RenewalNote is a file that says that a repair from this folder has yet to end the secret. It names the machine.
-func (m Machine) RenewalNote() string { return filepath.Join(m.Dir, "run", "renew-secret") }
+// abandonedAfter is how long a removal may stand still before a machine that has not begun it goes on with it.
+const abandonedAfter = 10 * time.Second
+
+// finishWhenAbandoned asks for the end of a removal that stands still, whoever has begun it.
+func (m Machine) finishWhenAbandoned(ctx context.Context, machine string, log *slog.Logger) {
+	last, since := m.Current(), time.Now()
+	for Sleep(ctx, rosterEvery) == nil {
+		now := m.Current()
+		if now.Revision != last.Revision || now.Secret != last.Secret || !slices.Equal(now.OtherSecrets, last.OtherSecrets) {
+			last, since = now, time.Now()
+		} else if time.Since(since) >= abandonedAfter && (now.OwesRenewal() || len(now.GivenUp()) > 0 && now.RepairDelay() > 0) {
+			m.runTool(ctx, log, machine, lastRetry, "repair")
+		}
+	}
+}
 
 // repairWhenSilent asks for the repair of the machines to which this one's hosts have had no working link for repair_after,
-// and for the end of an earlier one.
+// and for the withdrawal of a vote for one.
 func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog.Logger) {
 	since := map[string]time.Time{}
 	for Sleep(ctx, rosterEvery) == nil {
@@ -61,7 +73,7 @@ func (m Machine) repairWhenSilent(ctx context.Context, machine string, log *slog
 				args = append(args, "--silent="+name)
 			}
 		}
-		if len(args) > 1 || exists(m.RenewalNote()) || len(m.Current().VotedOut()) > 0 {
+		if len(args) > 1 || len(m.Current().VotedOut()) > 0 {
 			m.runTool(ctx, log, machine, lastRetry, args...)
 		}
 	}

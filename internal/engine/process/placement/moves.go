@@ -89,3 +89,13 @@ func (t *Table) NodesOf(machine string) (nodes []Node) {
 func (t *Table) IsResizing() bool {
 	return len(t.Pending()) > 0 || slices.ContainsFunc(t.Nodes, func(n Node) bool { return n.Goal != "" })
 }
+
+// GivenUp lists the machines that have no node left, and whose data a Rebuilding host does without.
+func (t *Table) GivenUp() (machines []string) {
+	for _, host := range t.hostsWhere(func(h Host) bool { return h.Stage == Rebuilding }) {
+		if name := t.Hosts[t.Hosts[host].Parent].Machine; len(t.HostsOf(name)) > 0 && len(t.NodesOf(name)) == 0 && !slices.Contains(machines, name) {
+			machines = append(machines, name)
+		}
+	}
+	return machines
+}
