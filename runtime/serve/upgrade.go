@@ -107,7 +107,7 @@ func (s *server) handleUpgrades(mux *http.ServeMux) {
 	mux.Handle("GET "+admin.VersionsPath, endpoint(func(context.Context, struct{}) (admin.Versions, error) {
 		from, _ := folder.UnderWay()
 		v := admin.Versions{Installed: folder.Installed(), ToolSum: folder.ToolSum(), UnderWay: from != "", Chosen: folder.Chosen(s.config.Host)}
-		v.Migrations = s.config.Design.Schema.Rewritings()
+		v.Migrations, v.TakesPieces = s.config.Design.Schema.Rewritings(), true
 		if written, _ := host.WrittenBy(os.DirFS(folder.DataDir(s.config.Host))); written != nil {
 			v.Written = written.Hash
 		}
@@ -123,9 +123,12 @@ func (s *server) handleUpgrades(mux *http.ServeMux) {
 		if b.Schema == nil {
 			return errors.New("the bundle has no schema")
 		}
-		return folder.Store(&b)
+		return folder.WithPieces(s.config.Host, &b.Program, func() error { return folder.Store(&b) })
 	}))
-	mux.Handle("POST "+admin.StoreToolPath, change(folder.StoreTool))
+	mux.Handle("POST "+admin.StoreToolPath, change(func(p versions.Program) error {
+		return folder.WithPieces(s.config.Host, &p, func() error { return folder.StoreTool(p) })
+	}))
+	mux.Handle("POST "+admin.PiecePath, change(func(p versions.Piece) error { return folder.StorePiece(s.config.Host, p) }))
 	mux.Handle("POST "+admin.BeginPath, change(func(u versions.Upgrade) error {
 		if u.From == nil || u.To == nil {
 			return errors.New("an upgrade is between two versions")

@@ -186,7 +186,9 @@ func (r *roller) renewTool(ctx context.Context, program string) (err error) {
 	}
 	r.toolSum = r.versions().ToolSum()
 	packed, err := r.versions().PackTool()
-	r.tool = admin.UploadOfTool(packed)
+	if err == nil {
+		r.tool = admin.UploadOfTool(packed)
+	}
 	return err
 }
 

@@ -12,6 +12,7 @@ const (
 	VersionsPath  = "/v1/versions"
 	StorePath     = "/v1/versions/store"
 	StoreToolPath = "/v1/versions/tool"
+	PiecePath     = "/v1/versions/piece"
 	BeginPath     = "/v1/versions/begin"
 	ChoosePath    = "/v1/versions/choose"
 	FinishPath    = "/v1/versions/finish"
@@ -28,6 +29,8 @@ type Versions struct {
 	Written string `json:"written,omitempty"`
 	// Migrations names those of the host's design that rewrite data. It is nil from a host of an earlier release.
 	Migrations []string `json:"migrations"`
+	// TakesPieces says that the host has the PiecePath.
+	TakesPieces bool `json:"takes_pieces"`
 }
 
 // Versions asks a host about its folder.
@@ -36,29 +39,58 @@ func (c *Client) Versions(ctx context.Context, host int) (v Versions, err error)
 	return v, err
 }
 
-// Upload is a large request that many machines are sent. It is encoded once, and all the calls share that copy.
+// Upload is a program that many machines are sent. It is encoded once, and all the calls share that copy.
 type Upload struct {
-	path string
-	body func() (encoded, error)
+	path   string
+	pieces []func() (encoded, error)
+	// rest follows the pieces. whole takes the place of both, for a host of release 0.5.0 or earlier.
+	rest, whole func() (encoded, error)
 }
 
-func newUpload(path string, content any) *Upload {
-	return &Upload{path, sync.OnceValues(func() (encoded, error) { return encode(content) })}
+func encodedOnce(content any) func() (encoded, error) {
+	return sync.OnceValues(func() (encoded, error) { return encode(content) })
+}
+
+// newUpload takes the request that has a program.
+func newUpload(path string, p versions.Program, request func(versions.Program) any) *Upload {
+	pieces, rest := p.InPieces()
+	u := &Upload{path: path, rest: encodedOnce(request(rest)), whole: encodedOnce(request(p))}
+	for _, piece := range pieces {
+		u.pieces = append(u.pieces, encodedOnce(piece))
+	}
+	return u
 }
 
 // UploadOfVersion has a machine store a version.
-func UploadOfVersion(b *versions.Bundle) *Upload { return newUpload(StorePath, b) }
+func UploadOfVersion(b *versions.Bundle) *Upload {
+	return newUpload(StorePath, b.Program, func(p versions.Program) any { return versions.Bundle{Schema: b.Schema, Program: p, Design: b.Design} })
+}
 
 // UploadOfTool has a machine store a checker.
-func UploadOfTool(p *versions.Program) *Upload { return newUpload(StoreToolPath, p) }
+func UploadOfTool(p *versions.Program) *Upload {
+	return newUpload(StoreToolPath, *p, func(p versions.Program) any { return p })
+}
 
 // Send gives an upload to a host's machine.
 func (c *Client) Send(ctx context.Context, host int, u *Upload) error {
-	body, err := u.body()
-	if err != nil {
-		return err
+	post := func(path string, content func() (encoded, error)) error {
+		body, err := content()
+		if err != nil {
+			return err
+		}
+		return c.patient().call(ctx, host, path, body, new(bool))
 	}
-	return c.patient().call(ctx, host, u.path, body, new(bool))
+	if v, err := c.Versions(ctx, host); err != nil {
+		return err
+	} else if !v.TakesPieces {
+		return post(u.path, u.whole)
+	}
+	for _, piece := range u.pieces {
+		if err := post(PiecePath, piece); err != nil {
+			return err
+		}
+	}
+	return post(u.path, u.rest)
 }
 
 // patient is the client for requests that move a version. A slow network or disk may take long, so the caller sets the limit.

@@ -13,13 +13,19 @@ import (
 	"instep/internal/engine/process/versions"
 )
 
-func TestAnUploadTakesNoMoreMemoryForMoreMachines(t *testing.T) {
+func TestAnUploadComesInPiecesAndTakesNoMoreMemoryForMoreMachines(t *testing.T) {
 	const machines, size = 50, 3 << 20
 	var received atomic.Int64
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n, _ := io.Copy(io.Discard, r.Body)
-		received.Add(n)
-		_, _ = w.Write([]byte("true"))
+		if received.Add(n); n > size/2 {
+			t.Errorf("a host has to hold a request of %d bytes", n)
+		}
+		if r.URL.Path == VersionsPath {
+			_, _ = w.Write([]byte(`{"takes_pieces": true}`))
+		} else {
+			_, _ = w.Write([]byte("true"))
+		}
 	}))
 	defer host.Close()
 	c, err := NewClient(&deploy.Cluster{Table: placement.Table{Hosts: []deploy.Host{{Admin: host.Listener.Addr().String()}}}})

@@ -1,16 +1,15 @@
 package versions
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 
 	"instep/internal/engine/process/deploy"
-	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -60,18 +59,15 @@ func TestTheCheckerIsStoredInLittleMemory(t *testing.T) {
 	}
 }
 
-// The program is random, so that packing it saves nothing.
-func TestAProgramsRequestIsReadInLittleMemory(t *testing.T) {
-	binary := make([]byte, toolBytes/4)
-	_, _ = rand.Read(binary) // it cannot fail
-	program, err := pack(binary)
-	if err != nil {
+func TestPiecesOfAnotherProgramAreRefused(t *testing.T) {
+	f := Folder{&deploy.Cluster{Dir: t.TempDir()}}
+	program, err := pack([]byte("one"))
+	pieces, _ := program.InPieces()
+	if err = errors.Join(err, os.Mkdir(filepath.Join(f.Dir, "run"), 0o700), f.StorePiece(0, pieces[0])); err != nil {
 		t.Fatal(err)
 	}
-	request, _ := json.Marshal(program) // its types cannot fail
-	wrong := inLittleMemory(func() { err = json.Unmarshal(request, new(Program)) })
-	if err != nil {
-		t.Fatal(err)
+	_, other := Program{Arch: program.Arch, Binary: []byte("another")}.InPieces()
+	if err := f.WithPieces(0, &other, func() error { return f.StoreTool(other) }); err == nil || f.ToolSum() != "" {
+		t.Errorf("they were stored: %v", err)
 	}
-	known.Issue(t, "an-upgrade-holds-whole-programs", wrong)
 }

@@ -37,6 +37,10 @@ import (
 type Program struct {
 	Arch   string `json:"arch"`
 	Binary []byte `json:"binary"` // compressed
+	// Sum stands for the Binary if that has come ahead, in Pieces.
+	Sum string `json:"sum,omitempty"`
+
+	arrived io.Reader // those pieces
 }
 
 // pack compresses an executable for this machine's architecture.
@@ -52,6 +56,8 @@ func pack(binary []byte) (*Program, error) {
 func (p Program) unpack() (io.Reader, error) {
 	if p.Arch != runtime.GOARCH {
 		return nil, fmt.Errorf("the binary is for %s, and this machine is %s", p.Arch, runtime.GOARCH)
+	} else if p.arrived != nil {
+		return gzip.NewReader(p.arrived)
 	}
 	return gzip.NewReader(bytes.NewReader(p.Binary))
 }
