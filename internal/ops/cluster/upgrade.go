@@ -69,6 +69,7 @@ type version struct {
 	undoesSafely bool
 	// replaces is the version from which the upgrade under way set out, if this is its design compiled again.
 	replaces string
+	packed   *packing // once it has been asked for
 }
 
 func (v *version) hash() string { return v.Schema.Hash }
@@ -342,7 +343,7 @@ func (f *Folder) embeds() bool {
 // requireFit refuses what can be seen to fail before any host is touched.
 func (f *Folder) requireFit(source, target *version, stop bool) error {
 	const embedded = "some hosts are embedded in other programs, which instep cannot replace"
-	if err := f.keepMeaning(source, target); err != nil {
+	if err := f.keepMeaning(source, target, stop); err != nil {
 		return err
 	} else if f.embeds() && f.Local() {
 		return &NeedsStop{Reason: embedded}
@@ -363,11 +364,11 @@ func (f *Folder) requireFit(source, target *version, stop bool) error {
 	return requireStorage(source.Schema, target.Schema)
 }
 
-// keepMeaning refuses a change after which stored data or logged entries would mean something else, however it is made.
-func (f *Folder) keepMeaning(source, target *version) error {
+// keepMeaning refuses a change after which stored data or logged entries would mean something else, checked or not.
+func (f *Folder) keepMeaning(source, target *version, stop bool) error {
 	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(source, target), keepFixLevel(source, target))
 	if from, _ := f.versions().UnderWay(); err == nil && from == "" { // one that an earlier release began must have a way out
-		err = requireNewNames(source, target)
+		err = cmp.Or(requireNewNames(source, target), keepPacking(source, target, stop))
 	}
 	return err
 }
