@@ -1,7 +1,5 @@
 # `split` refuses a right design whose model's client keeps its `conn`
 
-**Open.** `TestAReplyMayBeLostOnAConnectionThatIsReopened` is expected to fail.
-
 **Found by.** An independent tester (a model) of the compiler.
 
 **Design.** A durable counter has a lazy statistic that no reply shows. The model's client sends three requests on one `conn`, with `MaxCrashes = 1`. It is `internal/checker/split/testdata/keeper`.
@@ -12,4 +10,10 @@
 
 **Since 0.5.0.** It came with a fix: 4ce58896, which [hears such a client after a restart](a-send-reopens-a-broken-connection.md). Release 0.5.0 builds the design.
 
-**Sketch of a fix,** not tried. Let a restart drop any suffix of each of that node's lanes in the explainer, or give a reopened connection a new lane.
+**Fix.** A restart that lets clients reconnect is noted with its port and node. The explainer puts a mark in each of that node's lanes that has replies on their way. A reply behind a mark may be seen next, and those before it are then lost. Lanes of other nodes keep their order.
+
+**Not chosen.** To drop each suffix of each lane at the restart, which would multiply the worlds by the lanes' lengths.
+
+**Wrong guess.** A mark was first told by its empty value, but the zero of that type is the integer 0.
+
+**Test.** `TestAReplyMayBeLostOnAConnectionThatIsReopened`. `TestAWriteMayNotBeLostOnAConnectionThatIsReopened` requires that the same design is refused if its counter is lazy.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"instep/internal/front/value"
 )
 
 // world is a state of the unsplit model, in its low half, with the replies that are on their way to clients.
@@ -16,9 +18,14 @@ type wire struct {
 	id      uint32
 	replies []reply // sorted by lane, and in order within each
 	sending map[uint32]*wire
-	seeing  map[string]*wire
+	seeing  map[string][]*wire
 	marked  map[uint32]*page // of the states that have been met with it; empty between uses
 }
+
+// cut stands in a lane where its connection has ended. The replies before it may never be seen, though later ones are.
+func cut(r reply) reply { return reply{lane: r.lane, end: r.end, text: "end of " + r.lane, value: value.None} }
+
+func (r reply) isCut() bool { return r.value.IsNone() }
 
 // page is a part of a bitset of states.
 type page [pageStates / 64]uint64
@@ -52,7 +59,7 @@ func (x *explainer) wireOf(replies []reply) *wire {
 		text.WriteString(r.text + "\n")
 	}
 	if x.byText[text.String()] == nil {
-		w := &wire{id: uint32(len(x.wires)), replies: replies, sending: map[uint32]*wire{}, seeing: map[string]*wire{}}
+		w := &wire{id: uint32(len(x.wires)), replies: replies, sending: map[uint32]*wire{}, seeing: map[string][]*wire{}}
 		x.byText[text.String()] = w
 		x.wires = append(x.wires, w)
 	}
@@ -62,17 +69,35 @@ func (x *explainer) wireOf(replies []reply) *wire {
 // sent is w after a step with that label, or nil if too many replies would wait.
 func (x *explainer) sent(w *wire, label uint32) *wire {
 	more := x.replies[label]
-	if len(more) == 0 {
+	if len(more)+len(x.reopens[label]) == 0 {
 		return w
 	}
 	next, known := w.sending[label]
 	if !known {
 		if !slices.ContainsFunc(more, func(r reply) bool { return w.waiting(r.lane) >= mostWaiting }) {
-			next = x.wireOf(slices.Concat(w.replies, more))
+			next = x.wireOf(slices.Concat(w.replies, w.cuts(x.reopens[label]), more))
 		}
 		w.sending[label] = next
 	}
 	return next
+}
+
+// acted is w after an act with that label.
+func (x *explainer) acted(w *wire, label uint32) *wire {
+	if len(x.reopens[label]) == 0 {
+		return w
+	}
+	return x.sent(w, label)
+}
+
+// cuts has one for each lane from these ends whose last entry is a reply.
+func (w *wire) cuts(ends []string) (all []reply) {
+	for i, r := range w.replies {
+		if isLast := i+1 == len(w.replies) || w.replies[i+1].lane != r.lane; isLast && !r.isCut() && slices.Contains(ends, r.end) {
+			all = append(all, cut(r))
+		}
+	}
+	return all
 }
 
 func (w *wire) waiting(lane string) (n int) {
@@ -84,12 +109,19 @@ func (w *wire) waiting(lane string) (n int) {
 	return n
 }
 
-// seen is w once its client has seen r, or nil if that is not the next of its lane.
-func (x *explainer) seen(w *wire, r reply) *wire {
+// seen is what w can be once its client has seen r, which must be the next of its lane, or the next after a cut.
+func (x *explainer) seen(w *wire, r reply) []*wire {
 	next, known := w.seeing[r.text]
 	if !known {
-		if i := slices.IndexFunc(w.replies, func(o reply) bool { return o.lane == r.lane }); i >= 0 && w.replies[i].text == r.text {
-			next = x.wireOf(slices.Delete(slices.Clone(w.replies), i, i+1))
+		first := slices.IndexFunc(w.replies, func(o reply) bool { return o.lane == r.lane })
+		for i, o := range w.replies {
+			if o.text == r.text && (i == first || w.replies[i-1].isCut()) {
+				rest := w.replies[i+1:]
+				if len(rest) > 0 && rest[0].isCut() {
+					rest = rest[1:]
+				}
+				next = append(next, x.wireOf(slices.Concat(w.replies[:first], rest)))
+			}
 		}
 		w.seeing[r.text] = next
 	}
@@ -124,7 +156,7 @@ func (x *explainer) after(worlds []world) options {
 		w := x.wires[o.reached[i]>>32]
 		for _, e := range x.From(uint32(o.reached[i])) {
 			if act := x.acts[e.Label]; act != "" {
-				o.acts[act] = append(o.acts[act], worldOf(e.To, w))
+				o.acts[act] = append(o.acts[act], worldOf(e.To, x.acted(w, e.Label)))
 			} else if next := x.sent(w, e.Label); next != nil && next.mark(e.To) {
 				o.reached = append(o.reached, worldOf(e.To, next))
 			}
@@ -142,7 +174,7 @@ func (x *explainer) after(worlds []world) options {
 // seeing gives the worlds in which clients have seen the replies next, one after the other.
 func (x *explainer) seeing(o options, replies []reply) (worlds []world) {
 	for _, from := range o.reached {
-		if w := x.seen(x.wires[from>>32], replies[0]); w != nil {
+		for _, w := range x.seen(x.wires[from>>32], replies[0]) {
 			worlds = append(worlds, worldOf(uint32(from), w))
 		}
 	}

@@ -22,6 +22,7 @@ type graph struct {
 	// acts has, by label, a line for each thing that a client does, or a fault. replies has those that arrive.
 	acts    []string
 	replies [][]reply
+	reopens [][]string // by label, the ends at which a client's next request opens its connection anew
 	// restarts has the acts that are faults, each with the act of a plain restart of the same node.
 	restarts map[string]string
 	ordered  func(port string) bool
@@ -31,6 +32,7 @@ type graph struct {
 // reply is one that reaches a port. Those of one lane are seen in order.
 type reply struct {
 	lane, text string
+	end        string // the port and the node
 	value      value.Value
 }
 
@@ -42,6 +44,7 @@ func newGraph(g *explore.Graph, ordered func(port string) bool) *graph {
 		n.notes = append(n.notes, notes)
 		n.acts = append(n.acts, actsIn(notes))
 		n.replies = append(n.replies, n.repliesIn(notes))
+		n.reopens = append(n.reopens, reopensIn(notes))
 	}
 	return n
 }
@@ -107,8 +110,19 @@ func arrivals(notes []fault.Note) (all []portEvent) {
 	return all
 }
 
+func reopensIn(notes []fault.Note) (ends []string) {
+	for _, n := range notes {
+		if n.Kind == fault.Reopen {
+			ends = append(ends, portEvent{port: n.Node.Text(), node: n.Value}.end())
+		}
+	}
+	return ends
+}
+
+func (e portEvent) end() string { return fmt.Sprintf("%s[%s]", e.port, e.node) }
+
 func (e portEvent) connection() string {
-	return fmt.Sprintf("%s[%s], conn %s", e.port, e.node, e.item.Field("conn"))
+	return fmt.Sprintf("%s, conn %s", e.end(), e.item.Field("conn"))
 }
 
 func (e portEvent) request() string {
@@ -142,7 +156,7 @@ func (g *graph) repliesIn(notes []fault.Note) (all []reply) {
 		if g.ordered(e.port) {
 			lane = e.connection()
 		}
-		all = append(all, reply{lane, "reply from " + e.String(), e.item})
+		all = append(all, reply{lane, "reply from " + e.String(), e.end(), e.item})
 	}
 	return all
 }

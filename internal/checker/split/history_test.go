@@ -64,3 +64,16 @@ func TestTheSuppliedClientSendsEachRequestToEachNode(t *testing.T) {
     process (Client`})
 	expectRefusal(t, judged(t, p, small), "seq 1: 1", "seq 2: 0")
 }
+
+// No reply shows the lazy variable, so the split is safe.
+func TestAReplyMayBeLostOnAConnectionThatIsReopened(t *testing.T) {
+	t.Parallel()
+	if r := judged(t, variant(t, "testdata/keeper"), small); r.Verdict != Pass {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestAWriteMayNotBeLostOnAConnectionThatIsReopened(t *testing.T) {
+	t.Parallel()
+	expectRefusal(t, judged(t, variant(t, "testdata/keeper", edit{`\* @durable`, `\* @lazy`}), small), "reply from")
+}

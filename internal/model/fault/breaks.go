@@ -90,10 +90,14 @@ func (m *model) addBreakBudget() {
 // resetEnds gives n's parts of r their initial values. The connections of a standard port are broken then.
 func (m *model) resetEnds(n *node, r *layout.Resource) (body stmts) {
 	ends := m.endsOf(n, r)
-	if m.reconnects || r.Kind != layout.KindPort || !m.hasStandardMacros(r) {
+	if r.Kind != layout.KindPort || !m.hasStandardMacros(r) {
 		return m.reset(ends)
 	}
 	for _, port := range ends {
+		if m.reconnects {
+			body = slices.Concat(body, m.reset([]slot{port}), m.note(Reopen, -1, &node{ids: []*ir.Expr{str(r.Var.Short)}}, cmp.Or(port.key, num(0))))
+			continue
+		}
 		broken := let(&body, "broken", op(ir.OpUnion, m.call("PortBroken", port.get()), field(port.get(), "open")))
 		body = append(body, m.reset([]slot{port})...)
 		body = append(body, port.set(m.call("PortWithBroken", port.get(), broken)))

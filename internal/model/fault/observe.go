@@ -44,6 +44,8 @@ const (
 	Break
 	// Letter: Value is a letter that has left for another group.
 	Letter
+	// Reopen: a restart has ended the connections at the port whose name is Node, and clients may open them again. Value is the node's key.
+	Reopen
 )
 
 // The values of a Fault note.
