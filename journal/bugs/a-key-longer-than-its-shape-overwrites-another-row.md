@@ -15,4 +15,4 @@ A node has the same test from level 56 on, in all that a machine's `Step` and `Q
 
 **Not chosen.** To refuse each value whose type does not fix its length would refuse right machines, such as one that takes a key from `c.args`.
 
-**Left.** Rows that were overwritten stay lost. A design that does not use the library has no level, so its nodes still leave surplus parts out, as the manual says. Its models fail on them.
+**Left.** Rows that were overwritten stay lost. Nodes of a design that does not use the library [were mended later](encode-drops-parts-outside-the-library.md).

@@ -28,3 +28,20 @@ func TestEveryShapeIsDecodedAsItWasEncoded(t *testing.T) {
 	}
 	compileAndRun(t, module(edgeDefinitions, "", "", archetypes...), nullSettings).agree(t)
 }
+
+func TestANodeEncodesNoValueWithMorePartsThanItsShape(t *testing.T) {
+	t.Parallel()
+	var archetypes []string
+	for _, e := range []string{
+		`[i \in 1..x + 3 |-> i], Int \X Int`, `[a |-> x, b |-> 1], [a: Int]`, `<<[a |-> x, b |-> 1]>>, Seq([a: Int])`, `[a |-> <<x, 1, 2>>], [a: Int \X Int]`,
+	} {
+		archetypes = append(archetypes, edgeProcess(fmt.Sprintf(`x := TryOr(Size(Encode(%s)), -7); assert x = -7`, e)))
+	}
+	c := compileAndRun(t, module(edgeDefinitions, "", "", archetypes...), nullSettings)
+	for i, outcome := range c.outcomes {
+		if outcome.Fault != "" {
+			t.Errorf("value %d: %s", i, outcome.Fault)
+		}
+	}
+	c.agree(t)
+}

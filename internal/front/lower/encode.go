@@ -106,12 +106,12 @@ func (c coder) words(x, shape *ir.Expr) (words []*ir.Expr) {
 	if (x.Op == ir.OpTuple || x.Op == ir.OpRecord) && len(x.Args) == len(shape.Args) {
 		return words
 	}
-	// A node makes this test only where Guard adds it: below some level, it must compute what an earlier release's replica does.
+	// A library's node makes this test only where Guard adds it: below some level, it must compute what an earlier release's replica does.
 	fits := c.op(ir.OpLe, c.op(ir.OpLen, x), c.number(len(shape.Args)))
 	if shape.Op == ir.OpRecordSet {
 		fits.Args[0] = c.op(ir.OpCardinality, c.op(ir.OpDomain, x))
 	}
-	if c.l.opts.Config != "" && !c.l.opts.Contain {
+	if !c.l.opts.Levelled || c.l.opts.Config != "" && !c.l.opts.Contain {
 		words[0] = unlessCut(fits, words[0])
 	} else {
 		c.l.surplus[words[0]] = append(c.l.surplus[words[0]], fits)

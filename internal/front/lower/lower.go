@@ -46,6 +46,8 @@ type Options struct {
 	Never []string
 	// Contain gives TryOr and Try the meaning that they have in a running node. Otherwise an error inside them is an error.
 	Contain bool
+	// Levelled says that the design is on a library whose levels decide when a node's Encode refuses surplus parts. See Guards.MayCut.
+	Levelled bool
 	// Bindings adapts variables, by their names in the translation.
 	Bindings map[string]Binding
 	// Adapt, if set, changes the lowered design in place before anyone else sees it.

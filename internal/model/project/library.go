@@ -111,6 +111,7 @@ func (p *Project) filesWhere(wanted func(name string) bool) (map[string][]byte, 
 // Source says how to lower a module, which may use the design's, under a configuration or none. lib has more folders of modules.
 func (p *Project) Source(module, config string, lib []string) lower.Options {
 	o := lower.Options{Module: module, Config: config, Lib: slices.Concat(lib, p.folders()), ModelValues: p.ModelValues, Scope: p.scope, ScopeLib: p.scopeLib}
+	o.Levelled = p.Sample.Trial != ""
 	if strings.HasPrefix(filepath.Base(p.Module), p.Sample.Scope+lower.ScopeMark) { // the design is the library itself
 		o.Scope = p.Sample.Scope
 	}
