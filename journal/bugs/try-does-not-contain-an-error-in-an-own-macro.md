@@ -7,8 +7,6 @@
 **Cause.** The tests were only about the operands of the access, and the macro was compiled in place without any.
 
 **Fix.** The test before such an access also says that no way through the macro fails, so the access is all or nothing. It is computed in the state before the macro.
-So `build` refuses a macro under `Try` that has a loop, or uses a variable after it has changed it.
+So `build` refuses a macro under `Try` that has a loop. At first it also refused one that [uses a variable after it has changed it](try-misses-a-macro-behind-a-simultaneous-assignment.md).
 
 **Tests.** `TestWhatFailsBehindAMacroIsContained`.
-
-**Left.** Two writes in one `||` through macros on one variable are both tested in the state before the first.

@@ -1,7 +1,5 @@
 # `Try` misses an error in a macro that reads an earlier part of its `||`
 
-**Open.** `TestTryContainsAMacroThatReadsAnEarlierPartOfItsAssignment` is expected to fail.
-
 **Found by.** An independent tester (a model) of the compiler.
 
 **Design.** `Try(failed); items := n || mean := 100`, where the macro of `mean` divides by the variable behind `items`.
@@ -12,4 +10,8 @@
 
 **Since 0.5.0.** It did not come with a fix. Release 0.5.0 contains no error of such a macro, and [the fix for that](try-does-not-contain-an-error-in-an-own-macro.md) misses this one.
 
-**Sketch of a fix,** not tried. Begin `changed` with what the earlier parts and their macros assign, so that `build` refuses the design. Or substitute those values in the test.
+**Fix.** The test runs through the earlier parts and their macros first, and puts each assigned value in the place of its variable. So it is exact, and a macro may now use a variable after it has changed it. Only one with a loop is still refused.
+
+**Not chosen.** To refuse such a design, which release 0.5.0 builds.
+
+**Test.** `TestTryFollowsWhatAMacroAndItsAssignmentChange`.

@@ -1,7 +1,5 @@
 # `build` refuses a macro under `Try` that keeps a ghost
 
-**Open.** `TestAMacroUnderTryMayKeepAGhost` is expected to fail.
-
 **Found by.** An independent tester (a model) of the compiler.
 
 **Design.** A write under `Try` goes through a macro with `if (seen < $value) { seen := $value; }`, or with `seen := seen + $value; assert seen >= $variable`. `seen` is a ghost.
@@ -12,4 +10,6 @@
 
 **Since 0.5.0.** It came with a fix: c51a141f, which [contains a macro's errors](try-does-not-contain-an-error-in-an-own-macro.md). Release 0.5.0 builds both designs.
 
-**Sketch of a fix,** not tried. Have `runs` skip the statements that only observe (`ir.OnlyObserves`, `readsGhost`).
+**Fix.** `runs` skips what a node does not run: an assignment to a ghost, and a name, an assertion or an observing `if` that reads one.
+
+**Test.** `TestTryFollowsWhatAMacroAndItsAssignmentChange`.

@@ -1,7 +1,6 @@
 package lower
 
 import (
-	"maps"
 	"slices"
 
 	"instep/internal/front/diag"
@@ -13,11 +12,11 @@ import (
 
 // triedAccess is a read or a write through a mapping macro in the block of a Try.
 type triedAccess struct {
-	stmt  ir.Stmt
-	fails *ir.Expr // the condition on which the block ends before it
-	// runs says that its model would not fail. That is so only if tangle is nil, which is a statement that uses what the model has changed.
-	runs   *ir.Expr
-	tangle ir.Stmt
+	builder *stepBuilder
+	stmt    ir.Stmt
+	earlier []ir.Stmt // the parts of its `||` before it
+	fails   *ir.Expr  // the condition on which the block ends before it
+	loop    ir.Stmt   // one that runs has met in a macro, and cannot test
 }
 
 // Access is what compiled code does for a read or a write through a view.
@@ -39,12 +38,12 @@ func (d *Loaded) ContainAccesses(nodes []*ir.Process, kindOf func(*ir.View) Acce
 			isAddress := func(address *ir.Expr) *ir.Expr { return isAddressOf(nodes, view.Var, address) }
 			var succeeds *ir.Expr
 			switch w, isWrite := tried.stmt.(*ir.Write); {
-			case kindOf(view) == InPlace:
-				succeeds = tried.runs
-				if tried.tangle != nil && d.Vets() {
-					d.l.errorf(tried.stmt.Position(), "`Try` cannot contain an error of the macro %s, which uses a variable after it has changed it", view.Macro).
-						Notef(tried.tangle.Position(), "it does so here").
-						Notef(diag.Pos{}, "name the value with a `with` before the change, or move this access out of the block")
+			case kindOf(view) == InPlace && tried.builder.mayRunMacro(tried.stmt):
+				succeeds = tried.macroRuns(kindOf)
+				if tried.loop != nil && d.Vets() {
+					d.l.errorf(tried.stmt.Position(), "`Try` cannot contain an error of the macro %s, which has a loop", view.Macro).
+						Notef(tried.loop.Position(), "the loop is here").
+						Notef(diag.Pos{}, "move this access out of the block")
 				}
 			case isWrite && kindOf(view) == SendToIndex && w.Index != nil:
 				succeeds = holds(isAddress(w.Index))
@@ -64,39 +63,53 @@ func (b *stepBuilder) mayRunMacro(s ir.Stmt) bool {
 	return view != nil && !view.Standard && !view.Var.Ghost && !b.l.opts.Bindings[view.Var.Name].Resource
 }
 
-// noteAccess lists s, if it is an access, with the condition of its test.
-func (b *stepBuilder) noteAccess(s ir.Stmt, fails *ir.Expr) {
-	view, model := ir.Access(s)
+// noteAccess lists s, if it is an access, with the earlier parts of its `||` and the condition of its test.
+func (b *stepBuilder) noteAccess(s ir.Stmt, earlier []ir.Stmt, fails *ir.Expr) {
+	view, _ := ir.Access(s)
 	write, isWrite := s.(*ir.Write)
-	if view == nil || isWrite && b.readsGhost(write.Value) {
-		return
+	if view != nil && (!isWrite || !b.readsGhost(write.Value)) {
+		b.l.triedAccesses = append(b.l.triedAccesses, triedAccess{builder: b, stmt: s, earlier: earlier, fails: fails})
 	}
-	tried := triedAccess{stmt: s, fails: fails}
-	if b.mayRunMacro(s) {
-		if isWrite {
-			model = append([]ir.Stmt{&ir.Let{At: write.At, Name: write.Arg, Value: write.Value}}, model...)
-		}
-		tried.runs = b.runs(model, varSet{}, &tried)
-	}
-	b.l.triedAccesses = append(b.l.triedAccesses, tried)
 }
 
-// runs says that no way through a macro's statements fails. It is about the state before them, in which some variables have yet to change.
-func (b *stepBuilder) runs(model []ir.Stmt, changed varSet, tried *triedAccess) *ir.Expr {
+// macroRuns says that no way through the access's macro fails, once the earlier parts of its `||` have run.
+func (t *triedAccess) macroRuns(kindOf func(*ir.View) Access) *ir.Expr {
+	var model []ir.Stmt
+	for _, part := range t.earlier {
+		if view, _ := ir.Access(part); view == nil {
+			model = append(model, part)
+		} else if t.builder.mayRunMacro(part) && kindOf(view) == InPlace {
+			model = append(model, t.builder.inPlace(part)...)
+		}
+	}
+	return t.runs(append(model, t.builder.inPlace(t.stmt)...))
+}
+
+// inPlace is the statements of an access's macro.
+func (b *stepBuilder) inPlace(s ir.Stmt) []ir.Stmt {
+	_, model := ir.Access(s)
+	if write, ok := s.(*ir.Write); ok {
+		b.sources[write.Arg] = write.Value
+		return append([]ir.Stmt{&ir.Let{At: write.At, Name: write.Arg, Value: write.Value}}, model...)
+	}
+	return model
+}
+
+// runs says that no way through some statements fails in a node. It is about the state before them.
+func (t *triedAccess) runs(model []ir.Stmt) *ir.Expr {
+	b := t.builder
 	if len(model) == 0 {
-		return boolean(tried.stmt.Position(), true)
+		return boolean(t.stmt.Position(), true)
 	}
 	first, pos := model[0], model[0].Position()
-	if slices.ContainsFunc(ir.Operands(first), changed.readBy) {
-		tried.tangle = first
-		return boolean(pos, true)
+	rest := func(before ...ir.Stmt) *ir.Expr { return t.runs(slices.Concat(before, model[1:])) }
+	if b.isErased(first) {
+		return rest()
 	}
-	rest := func(before ...ir.Stmt) *ir.Expr { return b.runs(slices.Concat(before, model[1:]), changed, tried) }
 	tests := b.testsOf(first, nil)
 	switch s := first.(type) {
 	case *ir.Let:
-		def := &ir.Def{Name: "Runs", Pos: pos, Params: []*ir.Bound{s.Name}, Body: rest()}
-		return let([]*ir.Def{def}, call(pos, def, s.Value))
+		return given(s.Name, s.Value, rest())
 	case *ir.Choose:
 		tests = append(tests, &ir.Expr{Op: ir.OpForall, Pos: pos, Binders: []ir.Binder{{Names: []*ir.Bound{s.Name}, Set: s.Set}}, Args: []*ir.Expr{rest()}})
 	case *ir.If:
@@ -108,19 +121,44 @@ func (b *stepBuilder) runs(model []ir.Stmt, changed varSet, tried *triedAccess) 
 			tests = append(tests, rest(branch.Body...))
 		}
 	case *ir.For:
-		tried.tangle = s
+		t.loop = s
 	case *ir.Yield:
 	case *ir.Assign:
-		if changed[s.Var] && len(s.Path) > 0 {
-			tried.tangle = s
-		}
-		changed = maps.Clone(changed)
-		changed[s.Var] = true
-		tests = append(tests, rest())
+		tests = append(tests, b.l.after(s, rest()))
 	default:
 		tests = append(tests, rest())
 	}
 	return junction(ir.OpAnd, pos, tests...)
+}
+
+// isErased reports whether s is only about ghosts, so that a node does not run it.
+func (b *stepBuilder) isErased(s ir.Stmt) bool {
+	if assign, ok := s.(*ir.Assign); ok {
+		return assign.Var.Ghost
+	}
+	return ir.OnlyObserves(s) && slices.ContainsFunc(ir.Operands(s), b.readsGhost)
+}
+
+// after is the value that e has once s has run, in terms of the state before.
+func (l *lowerer) after(s *ir.Assign, e *ir.Expr) *ir.Expr {
+	if !slices.Contains(ir.Mentions(e), s.Var) {
+		return e
+	}
+	old, value := &ir.Expr{Op: ir.OpVar, Pos: s.Pos, Var: s.Var}, s.Value
+	if s.Own {
+		old.Op = ir.OpOwn
+	}
+	if len(s.Path) > 0 {
+		value = &ir.Expr{Op: ir.OpExcept, Pos: s.Pos, Bound: &ir.Bound{Name: "@"}, Args: append([]*ir.Expr{old, value}, s.Path...)}
+	}
+	name := &ir.Bound{Name: s.Var.Short}
+	return given(name, value, l.replaced(e, old, use(s.Pos, name), nil))
+}
+
+// given is e, with a value for a name. That is computed only where e uses it.
+func given(name *ir.Bound, value, e *ir.Expr) *ir.Expr {
+	def := &ir.Def{Name: "Runs", Pos: value.Pos, Params: []*ir.Bound{name}, Body: e}
+	return let([]*ir.Def{def}, call(value.Pos, def, value))
 }
 
 // holds is a condition, or FALSE if that has no value.

@@ -42,17 +42,24 @@ func (d *Loaded) text(origin, text string, names Names, in func() *module) (e *i
 // Replace copies e, with meaning in the place of the variable v, also in the operators that e calls, and with
 // values in the place of bound names.
 func (d *Loaded) Replace(e *ir.Expr, v *ir.Var, meaning *ir.Expr, values map[*ir.Bound]*ir.Expr) (copied *ir.Expr, err error) {
-	err = d.l.run(func() {
-		copied = rewriter{
-			l: d.l, values: values,
-			enter: func(def *ir.Def) bool { return d.l.varsOf(def)[v] },
-			replace: func(e *ir.Expr) *ir.Expr {
-				if e.Op == ir.OpVar && e.Var == v {
-					return meaning
-				}
-				return nil
-			},
-		}.apply(e)
-	})
+	return d.ReplaceRead(e, &ir.Expr{Op: ir.OpVar, Var: v}, meaning, values)
+}
+
+// ReplaceRead is Replace for one way to read a variable, which is an OpVar or an OpOwn.
+func (d *Loaded) ReplaceRead(e, read, meaning *ir.Expr, values map[*ir.Bound]*ir.Expr) (copied *ir.Expr, err error) {
+	err = d.l.run(func() { copied = d.l.replaced(e, read, meaning, values) })
 	return copied, err
+}
+
+func (l *lowerer) replaced(e, read, meaning *ir.Expr, values map[*ir.Bound]*ir.Expr) *ir.Expr {
+	return rewriter{
+		l: l, values: values,
+		enter: func(def *ir.Def) bool { return l.varsOf(def)[read.Var] },
+		replace: func(e *ir.Expr) *ir.Expr {
+			if e.Op == read.Op && e.Var == read.Var {
+				return meaning
+			}
+			return nil
+		},
+	}.apply(e)
 }

@@ -55,8 +55,8 @@ func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.
 			test := b.exitUnless(exit, ir.At{Pos: n.Pos, Macro: s.Origin().Macro}, junction(ir.OpAnd, n.Pos, tests...))
 			test.Observes = !slices.ContainsFunc(parts, func(s ir.Stmt) bool { return !ir.OnlyObserves(s) })
 			out = append(out, test)
-			for _, part := range parts {
-				b.noteAccess(part, test.Cond)
+			for j, part := range parts {
+				b.noteAccess(part, parts[:j], test.Cond)
 			}
 		}
 		for _, list := range ir.Blocks(s) {
