@@ -29,7 +29,7 @@ func (c *exportCmd) Run(out *Output) error {
 	if err != nil {
 		return err
 	}
-	d, err := check.Load(p, checks[0], c.Lib)
+	d, err := check.LoadForExport(p, checks[0], c.Lib)
 	if err != nil {
 		return err
 	}

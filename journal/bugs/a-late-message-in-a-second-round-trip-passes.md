@@ -1,7 +1,5 @@
 # A timeout in a second round trip gives each request the last one's reply
 
-**Open.** `TestALateMessageIsFoundInASecondRoundTrip` is expected to fail.
-
 **Found by.** An independent tester (a model) of the compiler.
 
 **Design.** A plain client waits for a price, has a bank charge it, and waits 1 s for the receipt, which is its reply. It is `internal/model/plain/testdata/late/receipt`.
@@ -12,4 +10,6 @@
 
 **Since 0.5.0.** It did not come with a fix. Release 0.5.0 builds the design too, and [the later check](after-one-timeout-each-request-gets-the-last-ones-reply.md) misses it.
 
-**Sketch of a fix,** not tried. Keep a ghost beside each box, with the request that each message stems from. To keep `stale` set, as for [a late price](a-second-round-trip-hides-a-late-message.md), would not mend this.
+**Fix.** [The mechanism was replaced](../late-messages.md). Each message in each box is now known to be late or not.
+
+**Test.** `TestALateMessageIsFoundWhereverItComesFrom`, with more cases in `late_test.go`.

@@ -15,3 +15,5 @@
 **Left.** A server that answers one message twice is not found so, unless the client has `rounds`. A client that sends several messages, and answers from one that nobody asked for, is now refused.
 
 **Cost.** The model keeps a client's request until its next one, which can add states.
+
+**Since then** [the mechanism has been replaced](../late-messages.md).

@@ -1,7 +1,5 @@
 # A late message passes if the client takes a fresh one after it
 
-**Open.** `TestALateMessageIsFoundThoughAFreshOneFollows` is expected to fail.
-
 **Found by.** An independent tester (a model) of the compiler.
 
 **Design.** A plain client asks a catalog for a price, and gives up after 1 s. Otherwise it has a bank charge that price, and replies with the receipt. It is `internal/model/plain/testdata/late/price`.
@@ -12,4 +10,6 @@
 
 **Since 0.5.0.** It did not come with a fix. Release 0.5.0 builds the design too, and [the later check](after-one-timeout-each-request-gets-the-last-ones-reply.md) misses it.
 
-**Sketch of a fix,** not tried. Keep `stale` unless the late message has left no trace: taint what is assigned or sent from it.
+**Fix.** [The mechanism was replaced](../late-messages.md). A send that is made of a late message now spoils the reply, whatever follows.
+
+**Test.** `TestALateMessageIsFoundWhereverItComesFrom`, with more cases in `late_test.go`.

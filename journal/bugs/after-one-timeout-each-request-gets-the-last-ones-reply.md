@@ -13,3 +13,5 @@
 **Not chosen.** A tag on each message would change the values that a design's guards and properties see.
 
 **Left.** A request that repeats the lost one's choices, or its number, counts as a retry, which that one's reply may answer.
+
+**Since then** [the mechanism has been replaced](../late-messages.md).

@@ -1,7 +1,5 @@
 # If two nodes answer one message, requests get earlier ones' replies
 
-**Open.** `TestASecondAnswerToOneMessageIsFound` is expected to fail.
-
 **Found by.** An independent tester (a model) of the compiler.
 
 **Design.** A front hands each request to two mirrors, and a plain client goes on at the first answer. It is `internal/model/plain/testdata/late/mirrors`.
@@ -12,4 +10,6 @@
 
 **Since 0.5.0.** It did not come with a fix. Release 0.5.0 builds the design too, and [the fix for resent requests](a-resent-request-gives-the-next-one-its-second-reply.md) left it.
 
-**Sketch of a fix,** not tried. Track which request each message stems from. Or suspect every earlier request if all senders to the client's box send only in steps that take a message.
+**Fix.** [The mechanism was replaced](../late-messages.md). A message is late if the client has caused it before its present request, however many there are.
+
+**Test.** `TestALateMessageIsFoundWhereverItComesFrom`, with more cases in `late_test.go`.

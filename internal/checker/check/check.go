@@ -99,6 +99,11 @@ func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error)
 	return LoadEdited(p, c, lib, func(*ir.Design) {})
 }
 
+// LoadForExport is Load, without what TLC cannot evaluate.
+func LoadForExport(p *project.Project, c project.Check, lib []string) (*ir.Design, error) {
+	return variantOf(p, c, lib).load(p, c, func(_ *ir.Design, o *plain.Options) { o.ForTLC = true })
+}
+
 // LoadEdited is Load, but lets edit change the design before faults and splits are added to it.
 func LoadEdited(p *project.Project, c project.Check, lib []string, edit func(*ir.Design)) (*ir.Design, error) {
 	return variantOf(p, c, lib).load(p, c, func(d *ir.Design, _ *plain.Options) { edit(d) })

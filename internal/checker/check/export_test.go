@@ -30,7 +30,7 @@ func agreeWithTLC(t *testing.T, p *project.Project, c project.Check, lib ...stri
 	if jar == "" {
 		t.Skip("set INSTEP_TLC_JAR to the path of tla2tools.jar to run it")
 	}
-	d, err := Load(p, c, lib)
+	d, err := LoadForExport(p, c, lib)
 	must(t, err)
 	d.Model.Goals = nil
 	want, err := explore.Check(t.Context(), d, explore.Options{Workers: 2})

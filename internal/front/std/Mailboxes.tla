@@ -80,19 +80,4 @@ RECURSIVE JoinAll(_, _, _, _)
 JoinAll(kind, box, boxes, keys) ==
     IF keys = {} THEN box
     ELSE LET key == CHOOSE k \in keys : TRUE IN JoinAll(kind, Join(kind, box, boxes[key]), boxes, keys \ {key})
-
-(* A client of the model keeps a note of its requests. `lost` has one that   *)
-(* may still get an answer, or <<>> after two such: it ended with none to    *)
-(* its last message, or it has sent `several`. `quiet` says that nobody has  *)
-(* sent the client anything since the present request went out. A message    *)
-(* that it takes then is `stale`, unless the request is the lost one again.  *)
-NoRequest(lost) == [request |-> <<>>, sent |-> FALSE, several |-> FALSE, waits |-> FALSE, quiet |-> FALSE, stale |-> FALSE, lost |-> lost]
-AfterRequest(note, request) ==
-    LET lost == IF ~note.waits /\ ~note.several THEN note.lost ELSE IF note.lost \subseteq {note.request} THEN {note.request} ELSE {<<>>}
-    IN [NoRequest(lost) EXCEPT !.request = request]
-AfterSending(note, several) ==
-    IF note.request = <<>> THEN note
-    ELSE [note EXCEPT !.sent = TRUE, !.several = note.sent \/ several, !.waits = TRUE,
-                      !.quiet = IF note.sent THEN @ ELSE note.lost \ {note.request, <<>>} # {}]
-AfterTaking(note) == IF note.quiet THEN [note EXCEPT !.stale = TRUE] ELSE [note EXCEPT !.waits = FALSE, !.stale = FALSE]
 =============================================================================

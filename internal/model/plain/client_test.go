@@ -51,7 +51,8 @@ func TestACheckFindsAReplyThatIsWrongOrHasNoValue(t *testing.T) {
 		oneLoop = "ask: while (TRUE) { either { await id < N; " + send + "} or { " + receive + "} }"
 	)
 	for _, c := range []struct{ times, client, settings, want string }{
-		{"2", sorts, "reply.wait = 'm'", "wait is reached when its request already has a reply"},
+		{"2", sorts, "reply.wait = 'm'", "wait is reached on a late message"},
+		{"2", once + "more: " + receive, "reply.wait = 'm'\nreply.more = 'm'", "more is reached when its request already has a reply"},
 		{"2", sorts, "reply.got = 'm'", "ok: "},
 		{"2", oneLoop, "reply.'ask/2' = 'm'", "ask/2 is reached when its request already has a reply"},
 		{"1", oneLoop, "reply.'ask/2' = 'm'", "ok: "},

@@ -254,3 +254,26 @@ func applied(f *ir.Expr, keys ...*ir.Expr) *ir.Expr {
 	}
 	return f
 }
+
+// standalone is c as an expression that needs none of the parameters and definitions that follow has entered.
+func (c closure) standalone() *ir.Expr {
+	e := c.Expr
+	for scope := c.env; scope != nil; scope = scope.outer {
+		if !ir.Reaches(e, func(e *ir.Expr) bool { return ir.Name(e.Def) == scope.name || ir.Name(e.Bound) == scope.name }) {
+			continue
+		}
+		switch name := scope.name.(type) {
+		case *ir.Def:
+			e = &ir.Expr{Op: ir.OpLet, Defs: []*ir.Def{name}, Args: []*ir.Expr{e}}
+		case *ir.Bound:
+			e = bound(name, scope.meaning.standalone(), e)
+		}
+	}
+	return e
+}
+
+// bound is e, with a meaning for a name.
+func bound(name *ir.Bound, meaning, e *ir.Expr) *ir.Expr {
+	given := &ir.Def{Name: "Given", Params: []*ir.Bound{name}, Body: e}
+	return &ir.Expr{Op: ir.OpLet, Defs: []*ir.Def{given}, Args: []*ir.Expr{{Op: ir.OpCall, Def: given, Args: []*ir.Expr{meaning}}}}
+}

@@ -256,7 +256,7 @@ func (b *mailbox) about(s *script) *script { return s.with("mail", whole(b.v)) }
 // part is the messages in box whose address meets a condition on the name to.
 func (b *mailbox) part(s *script, box, condition string) *ir.Expr {
 	m := &ir.Bound{Name: "m"}
-	inner := &script{design: s.design, names: maps.Clone(s.names)}
+	inner := &script{design: s.design, module: s.module, names: maps.Clone(s.names)}
 	inner.with("to", &ir.Expr{Op: ir.OpCall, Def: b.to, Args: []*ir.Expr{named(m)}})
 	if b.kind == set {
 		return filter(m, s.expr(box), inner.expr(condition))

@@ -32,10 +32,8 @@ func (d *design) delay(b *mailbox) {
 	if len(slow) == 0 && (b.kind != set || b.grows()) {
 		return // a real run is a behaviour of the design as it stands
 	}
-	s := b.about(d.script())
-	s.with("keys", literal(value.Set(b.allKeys()...))).with("kind", literal(value.String(b.kind.name)))
+	s := b.withKeys(b.about(d.script()))
 	s.with("slow", literal(value.Set(slow...))).with("grows", literal(value.Bool(b.grows())))
-	s.with("read", literal(value.Set(b.keys(func(s slot) bool { return s.owner != nil })...)))
 	s.with("how", s.expr("[kind |-> kind, slow |-> slow, grows |-> grows, read |-> read]"))
 	s.with("boxes", b.boxes(s)).with("empty", literal(b.emptyBoxes()))
 	transit := d.addTransit(b, s.expr("MailStart(boxes)"))
@@ -82,6 +80,12 @@ func (b *mailbox) allKeys() []value.Value {
 		keys = append(keys, nobody)
 	}
 	return keys
+}
+
+// withKeys gives a script the names that boxes and fromBoxes need.
+func (b *mailbox) withKeys(s *script) *script {
+	s.with("keys", literal(value.Set(b.allKeys()...))).with("kind", literal(value.String(b.kind.name)))
+	return s.with("read", literal(value.Set(b.keys(func(s slot) bool { return s.owner != nil })...)))
 }
 
 // boxes is the mailbox variable as a function from the keys of slots to their boxes.

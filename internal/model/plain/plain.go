@@ -67,6 +67,8 @@ type Options struct {
 	KeepCopies bool
 	// Edges makes the model's clients choose among the extremes of their values.
 	Edges bool
+	// ForTLC leaves out the search for late messages, since that asks whether expressions have values.
+	ForTLC bool
 	// Filled, if set, is a probe that the model evaluates where a box holds as many messages as its capacity.
 	Filled *ir.Expr
 }
@@ -163,16 +165,23 @@ func Model(loaded *lower.Loaded, o Options) error {
 	}
 	d.addRounds()
 	d.boxes = d.mailboxes()
-	d.auditClients()
+	watched := d.auditClients()
 	if len(d.errs) > 0 {
 		return d.errs.Distinct()
 	}
 	if !o.KeepCopies {
 		d.repeats = d.findRepeats()
 	}
+	for _, a := range watched {
+		a.findUnasked()
+		a.addShadows()
+	}
 	d.watchBoxes()
 	for _, b := range d.boxes {
 		d.delay(b)
+	}
+	for _, a := range watched {
+		a.traceCauses()
 	}
 	d.addActions()
 	return d.finish()

@@ -21,17 +21,25 @@ const (
 type audit struct {
 	*port
 	timeouts map[ir.Stmt]bool // the statements that stand where a node would wait for a timer
-	notes    *ir.Var          // see stale.go
+
+	// For late.go and shadow.go. notes is nil if the model does not look for late messages.
+	notes, effects *ir.Var
+	results        map[*ir.Bound]path   // the names that are bound to replies
+	remembers      map[*ir.Process]bool // its node keeps the causes of its last step
+	drawn          []*mailbox           // the sets that only grow, and from which the client chooses messages
+	written        []*ir.Expr           // a read of each variable that has a shadow
 }
 
-// auditClients adds the assertions about replies and rounds to the model.
-func (d *design) auditClients() {
+// auditClients adds the assertions about replies and rounds to the model. It lists the clients that are to be watched for late messages.
+func (d *design) auditClients() (watched []*audit) {
 	if len(d.Clients) == 0 || len(d.errs) > 0 || d.Design.Model.Next == nil {
-		return
+		return nil
 	}
 	for _, p := range d.clients() {
 		if len(d.Clients[p.Name].Reply) > 0 {
-			d.auditReplies(p)
+			if a := d.auditReplies(p); a.notes != nil {
+				watched = append(watched, a)
+			}
 		}
 		if d.beginsAgain(p) {
 			done := find(p.Steps, func(s *ir.Step) bool { return s.Label == doneLabel })
@@ -39,6 +47,7 @@ func (d *design) auditClients() {
 		}
 	}
 	d.boxes = d.mailboxes()
+	return watched
 }
 
 // requireNoMail asserts that no message waits for p. A process may stay done for any time, so that covers late messages too.
@@ -63,15 +72,17 @@ func (d *design) requireNoMail(p *ir.Process) []ir.Stmt {
 	return s.body
 }
 
-func (d *design) auditReplies(p *ir.Process) {
-	a := &audit{port: d.newPort(p), timeouts: map[ir.Stmt]bool{}}
+func (d *design) auditReplies(p *ir.Process) *audit {
+	a := &audit{port: d.newPort(p), timeouts: map[ir.Stmt]bool{}, results: map[*ir.Bound]path{}}
 	a.owed = d.addVar(p.Name+"_owed", p.Pos, d.script().with("ids", p.IDs).with("nothing", number(owesNothing)).expr(`[id \in ids |-> nothing]`))
 	d.extendModel(a.owed)
 	for _, name := range slices.Sorted(maps.Keys(d.Timeouts)) {
 		a.mark(name, func(mark ir.Stmt) { a.timeouts[mark] = true })
 	}
 	a.markReplies()
-	a.noteRequests()
+	if !d.ForTLC {
+		a.addNotes()
+	}
 	for _, step := range p.Steps {
 		s, at := a.script(), a.enter(step)
 		if step.Label == doneLabel || at.asks && !hasStmt(step.Body, a.hasOwnBranch) {
@@ -88,6 +99,7 @@ func (d *design) auditReplies(p *ir.Process) {
 			return []ir.Stmt{stmt}
 		})
 	}
+	return a
 }
 
 func (a *audit) script() *script {
@@ -115,7 +127,7 @@ func (a *audit) follow(body []ir.Stmt, at path) []ir.Stmt {
 		followed := &ir.Either{At: either.At}
 		for i, b := range either.Branches {
 			inner := at
-			inner.errand = a.within(i, b, at.errand)
+			inner.errand = at.errand.within(i)
 			inner.asks = at.asks && !a.isOwnBranch(b)
 			b.Body = a.follow(slices.Concat(b.Body, rest), inner.asked())
 			followed.Branches = append(followed.Branches, b)
@@ -134,8 +146,7 @@ func (a *audit) follow(body []ir.Stmt, at path) []ir.Stmt {
 	} else if name := boundBy(first); name != nil {
 		at = a.binding(at, name)
 	}
-	names := a.naming(first, &at)
-	return slices.Concat(names, []ir.Stmt{ir.CopyStmt(first)}, a.follow(rest, at))
+	return append([]ir.Stmt{ir.CopyStmt(first)}, a.follow(rest, at)...)
 }
 
 // asked is a path of the model beyond the place where a node reads a request, if it reads one.
@@ -149,15 +160,16 @@ func (at path) asked() path {
 func (a *audit) end(exit []ir.Stmt, at path) []ir.Stmt {
 	s := a.script()
 	asks := at.request != nil || a.asksAtEnd(exit, at)
-	a.note(s, at, asks)
+	s.add(a.note(at, asks)...)
 	if asks {
 		s.assign("owed[self]", "IF owed[self] = nothing THEN reply ELSE ahead")
 	}
 	if result := a.resultAtEnd(exit, at); result != nil {
 		s.require(at.step.Pos, "owed[self] # nothing", "client."+a.process.Name+".reply: "+at.reply.name+
 			" is reached when its request already has a reply, so a client could get another request's; reply at a label that only the right message leads to")
-		a.requireFresh(s, at)
-		s.with("result", result).require(at.step.Pos, `owed[self] = ahead \/ Cardinality({result}) = 1`, "a reply has no value")
+		s.with("value", result).let("result", "value")
+		a.results[s.names["result"].Bound] = at
+		s.require(at.step.Pos, `owed[self] = ahead \/ Cardinality({result}) = 1`, "a reply has no value")
 		s.assign("owed[self]", "IF owed[self] = reply THEN nothing ELSE ahead")
 	}
 	return append(s.body, ir.CopyStmts(exit)...)

@@ -12,14 +12,17 @@ import (
 )
 
 // script collects the statements that a transformation adds. Their expressions are
-// TLA+ text, which may use the standard module Mailboxes and the script's names.
+// TLA+ text, which may use a standard module, by default Mailboxes, and the script's names.
 type script struct {
 	*design
-	names lower.Names
-	body  []ir.Stmt
+	module string
+	names  lower.Names
+	body   []ir.Stmt
 }
 
-func (d *design) script() *script { return &script{design: d, names: lower.Names{}} }
+func (d *design) script() *script {
+	return &script{design: d, module: "Mailboxes", names: lower.Names{}}
+}
 
 // with gives a name a meaning.
 func (s *script) with(name string, meaning *ir.Expr) *script {
@@ -28,7 +31,7 @@ func (s *script) with(name string, meaning *ir.Expr) *script {
 }
 
 func (s *script) expr(text string) *ir.Expr {
-	return s.lowered(s.Standard("Mailboxes", text, s.names))
+	return s.lowered(s.Standard(s.module, text, s.names))
 }
 
 // lowered reports the error of a text, and then gives FALSE in its place.
@@ -42,7 +45,7 @@ func (d *design) lowered(e *ir.Expr, err error) *ir.Expr {
 
 // nested gives the statements that write adds to a copy of s.
 func (s *script) nested(write func(*script)) []ir.Stmt {
-	inner := &script{design: s.design, names: maps.Clone(s.names)}
+	inner := &script{design: s.design, module: s.module, names: maps.Clone(s.names)}
 	write(inner)
 	return inner.body
 }
