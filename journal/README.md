@@ -26,6 +26,7 @@ An entry is as of the time when it was written. [The manual](../docs/README.md) 
 - [A run of requests as one value](runs.md)
 - [Compiling ordinary PlusCal](plain-pluscal.md)
 - [Real clients for a plain design](plain-clients.md)
+- [How a check finds a reply from a late message](late-messages.md)
 - [Running designs that were written for PGo](foreign-designs.md)
 - [One meaning for the model and the runtime](one-meaning.md)
 

@@ -23,7 +23,9 @@ type wire struct {
 }
 
 // cut stands in a lane where its connection has ended. The replies before it may never be seen, though later ones are.
-func cut(r reply) reply { return reply{lane: r.lane, end: r.end, text: "end of " + r.lane, value: value.None} }
+func cut(r reply) reply {
+	return reply{lane: r.lane, end: r.end, text: "end of " + r.lane, value: value.None}
+}
 
 func (r reply) isCut() bool { return r.value.IsNone() }
 
