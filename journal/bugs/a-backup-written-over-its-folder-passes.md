@@ -7,7 +7,7 @@
 **Cause.** A host knew a copy by its receipt's time of birth, and a file that is overwritten keeps that.
 
 **Fix.** Beside the receipt is a *seal*, which holds only its own birth. It is made anew at each start and stop, and whenever the receipt is flushed. So an older seal that is written over it names another birth, and the folder counts as a copy.
-A seal that is missing or garbled shows nothing, so a power cut or a full disk causes no refusal. Earlier releases pass over it.
+A seal that is missing or garbled shows nothing, so a power cut or a full disk causes no refusal. Earlier releases pass over it. It has [since been flushed](a-copy-made-after-a-power-cut-on-xfs-passes-for-the-latest.md).
 
 **Rejected.** To make the receipt itself anew. It is written after each flush, and those writes would have to wait for the new file.
 

@@ -12,7 +12,7 @@ import (
 
 // A backup that is written over a receipt leaves that file's birth as it was. So a receipt has a seal beside it: a file that is made
 // anew whenever the receipt is flushed, or by sealFlush, and holds only its own birth, in a record.Receipt's form. An older seal that is written
-// over it names another birth. A seal that is missing or garbled, as a power cut may leave it, shows nothing.
+// over it names another birth. A seal that is missing or garbled shows nothing, and nor does a copy of it. So it is flushed before it gets its name.
 
 // foreignBirth is that of no file.
 const foreignBirth = 1
@@ -51,7 +51,7 @@ func writeSeal(name string) error {
 	page := make([]byte, pageSize)
 	record.Receipt{Birth: kernel.Birth(f)}.Store(page)
 	_, err = f.Write(page)
-	return errors.Join(err, f.Close())
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 func (r *Receipt) resealDurably() error {
