@@ -12,9 +12,18 @@ const lastHearing = time.Second
 
 func (h *Host) isHeard() bool { return h.IsHeard == nil || h.IsHeard(h.log.Flushed()) }
 
-// UnheardFor is the age of a flush whose outputs wait only for Config.IsHeard, or 0.
+// hearBoot lets the nodes run once the boot has been heard. The log may end in a flush that never was, and any step could answer from that.
+func (h *Host) hearBoot() {
+	if h.unheardBoot > 0 && h.IsHeard(h.unheardBoot) {
+		h.unheardBoot = 0
+	}
+}
+
+// UnheardFor is the age of a boot or a flush that waits only for Config.IsHeard, or 0.
 func (h *Host) UnheardFor() time.Duration {
-	if !h.isUnheard {
+	if h.unheardBoot > 0 {
+		return h.now - h.bootedAt
+	} else if !h.isUnheard {
 		return 0
 	}
 	return h.now - h.flushAt

@@ -96,7 +96,7 @@ type Config struct {
 	// Accept is as in wal.Config.
 	Accept func(loss error) error
 	// IsHeard, if set, reports whether another machine knows that the log has been flushed up to a position.
-	// Outputs then wait for that, as they do for the flush. A change of its answer must wake Net.
+	// Outputs then wait for that, as they do for the flush, and so do the first steps after a boot. A change of its answer must wake Net.
 	IsHeard func(position int64) bool
 	// MayLink is as in link.Config.
 	MayLink func() bool
@@ -167,9 +167,11 @@ type Host struct {
 	paces               map[int]*hostPace // by host
 	nextTick, lastBusy  time.Duration
 	nextAttest          time.Duration
+	bootedAt            time.Duration
 	attested            int           // the last lot of nodes that was attested
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
 	isUnheard           bool          // the last flush has ended, and its outputs wait for IsHeard
+	unheardBoot         int64         // the end of the boot's flush, until IsHeard has said yes to that
 	flushAt             time.Duration // when the last flush began
 	backlogs            int           // ports with requests that wait for the disk
 	firstPort           int           // the one whose requests are admitted first
@@ -213,6 +215,9 @@ func New(cfg Config) (*Host, error) {
 		h.disconnect()
 		_ = h.log.Close() // the first error is the one to report
 		return nil, err
+	}
+	if h.IsHeard != nil {
+		h.unheardBoot, h.bootedAt = h.log.Flushed(), h.now
 	}
 	return h, nil
 }

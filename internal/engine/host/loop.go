@@ -26,6 +26,7 @@ const (
 func (h *Host) Step() error {
 	if h.err == nil {
 		h.holdBack()
+		h.hearBoot()
 		h.Net.Poll(h.Idle())
 		h.now = h.Net.Now()
 		h.err = h.iterate()
@@ -35,7 +36,9 @@ func (h *Host) Step() error {
 
 // Idle is how long the host has nothing to do, unless something arrives.
 func (h *Host) Idle() time.Duration {
-	if h.isHalted() && len(h.outbox.parcels) == 0 {
+	if h.unheardBoot > 0 {
+		return busyTick
+	} else if h.isHalted() && len(h.outbox.parcels) == 0 {
 		return timerGrain
 	} else if len(h.active)+len(h.outbox.parcels) > 0 || h.backlogs > 0 && h.room() > 0 {
 		return 0

@@ -106,8 +106,8 @@ func (h *Host) sheds(body string) bool {
 	return len(body) > bulkBytes && h.log.Gathered() > crowdedBytes
 }
 
-// isHalted reports whether nodes take no steps, since the log has outrun the work that frees space for it.
-func (h *Host) isHalted() bool { return h.log.Behind() }
+// isHalted reports whether nodes take no steps, since the log has outrun the work that frees space for it, or the boot is yet to be heard.
+func (h *Host) isHalted() bool { return h.log.Behind() || h.unheardBoot > 0 }
 
 // IsQueued reports whether the host's round trips wait in queues.
 func (h *Host) IsQueued() bool { return h.throttle.queueing >= minQueueing }
