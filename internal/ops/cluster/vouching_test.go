@@ -82,6 +82,29 @@ func TestANodeOfTwoConfirmsOnlyWhatARefereeHasHeardOf(t *testing.T) {
 	noError(t, <-replied)
 }
 
+func TestARefereeThatReturnsDoesNotBringUpAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	f, machines := onMachines(t, purseDesign(t, ""), 3, 3, func(*Folder) {})
+	p, own := purse{f, t, 0}, machines[0]
+	must(machines[1].Down(t.Context()))
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	supervise(machines[1], "m1")
+	must(machines[2].Down(t.Context()))
+	p.pay(1, "<<2, {0, 1}, FALSE, 2>>")
+	cutPower(t, own, 0)
+	noError(t, os.RemoveAll(own.DataDir(0)))
+	supervise(own, "m0")
+	p.awaitUnvouched("its disk has gone back")
+	noError(t, own.AcceptLoss(0))
+	p.awaitUp()
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+
+	// Only m2 can hear of the next payment, so it has been asked by then.
+	must(machines[1].Down(t.Context()))
+	supervise(machines[2], "m2")
+	p.pay(1, "<<2, {0, 1}, FALSE, 2>>")
+}
+
 func TestOneRefereeIsEnoughIfNoDiskGoesBack(t *testing.T) {
 	t.Parallel()
 	f, machines := onMachines(t, purseDesign(t, ""), 3, 3, func(f *Folder) {
@@ -195,7 +218,7 @@ func TestANodeOfTwoConfirmsNothingOnAComputerThatItHasLeft(t *testing.T) {
 	comeBack()
 	must(machines[1].Down(t.Context()))
 	supervise(first, "m0")
-	p.awaitUp()
+	p.awaitConsentFile("confirms nothing")
 	supervise(machines[1], "m1")
 	eventually(t, "it knew better", func() bool { return strings.Contains(f.Status(t.Context()).Nodes[0].Problem, "its disk has gone back") })
 }

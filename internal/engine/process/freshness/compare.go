@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,8 +16,6 @@ import (
 const (
 	// heardNote, with the data, says that a referee has kept a position of this log.
 	heardNote = ".heard"
-	// forgoneNote lists the positions whose loss has been accepted. A former referee keeps its last for good.
-	forgoneNote = ".forgone"
 	// glance is how long a host first waits for referees that it may be able to do without.
 	glance = time.Second
 )
@@ -32,7 +29,7 @@ type Comparison struct {
 	question Question
 	evidence evidence.Log
 	hasAsked bool
-	forgone  []string
+	forgone  []forgone
 
 	mu         sync.Mutex // after the boot
 	isDeferred bool
@@ -59,9 +56,8 @@ func (h Host) Compare(packs bool) (*Comparison, error) {
 		c.found[*own] = true // recovery looks for it, and reports that error
 	}
 	_, missing := os.Stat(h.withData(heardNote))
-	forgone, err := readIfAny(h.withData(forgoneNote))
 	c.evidence.WasHeard = missing == nil || h.mayBeForgotten()
-	c.forgone = strings.Fields(string(forgone))
+	c.forgone, err = h.readForgone()
 	return c, err
 }
 
@@ -127,12 +123,8 @@ func goneBack(knownTo string) string {
 	return fmt.Sprintf("its disk has gone back: the log lacks what machine %s knows it to have flushed", knownTo)
 }
 
-func nameOf(r record.Receipt) string {
-	return fmt.Sprintf("%x-%d-%x", r.Log, r.Place.Position, r.Place.Sum)
-}
-
 func (c *Comparison) has(flushed *record.Receipt) (has bool, err error) {
-	if flushed == nil || slices.Contains(c.forgone, nameOf(*flushed)) {
+	if flushed == nil || slices.ContainsFunc(c.forgone, func(f forgone) bool { return f.covers(*flushed) }) {
 		return true, nil
 	}
 	has, isKnown := c.found[*flushed]
@@ -142,19 +134,6 @@ func (c *Comparison) has(flushed *record.Receipt) (has bool, err error) {
 		}
 	}
 	return has, err
-}
-
-// Forgo follows a boot. The positions that the log was found to lack are not held against it again.
-func (c *Comparison) Forgo() error {
-	if c.Lacks == nil {
-		return nil
-	}
-	for position, has := range c.found {
-		if !has {
-			c.forgone = append(c.forgone, nameOf(position))
-		}
-	}
-	return c.noteWithData(forgoneNote, strings.Join(c.forgone, " "))
 }
 
 // Defer reports whether the host may boot although Ask is pending. One that has its witness may, if its nodes have peers.
