@@ -1,11 +1,6 @@
 package redis
 
-import (
-	"slices"
-
-	"instep/gateway/respio"
-	"instep/runtime/declare"
-)
+import "instep/gateway/respio"
 
 // ioredis follows the redirect of each of a pipeline's commands by itself. If it cannot reach the node that is named, it
 // sends each to a master of its own choice, and they run in any order. No node knows that another will be reached.
@@ -26,7 +21,7 @@ func (c *conn) resendsApart() bool {
 
 // admit adds a command, unless it may depend on one of them.
 func (s *sentOn) admit(f *form, slot int) bool {
-	hasAnyKey := slices.ContainsFunc(f.syntax.Params, func(p declare.Param) bool { return p.AnyKey })
+	hasAnyKey := f.hasAnyKey()
 	writes, isShared := s.writes[slot]
 	if s.hasAnyKey || hasAnyKey && len(s.writes) > 0 || isShared && (writes || f.writes) {
 		return false

@@ -205,6 +205,8 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 			c.refuse(refusal)
 		case c.isShutOut(r.request.form) && !r.request.hasID():
 			c.refuse(c.whyShutOut())
+		case c.followsItsRead(&r.request):
+			c.refuse(errReread)
 		case r.request.form.groups != "":
 			return c.routeByAddress(&r.request, args, size)
 		case !c.route(&r.request, size, asking):

@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"instep/gateway/respio"
-	"instep/runtime/declare"
 )
 
 // This file answers COMMAND.
@@ -125,7 +124,7 @@ func (cmd *command) flags() []string {
 	}
 	groups := cmd.forms[0].groups
 	if at := cmd.forms[0].lifetime; at >= 0 && !some(func(f *form) bool { return f.lifetime != at }) {
-		if slices.ContainsFunc(cmd.forms[0].syntax.Params, func(p declare.Param) bool { return p.AnyKey }) {
+		if cmd.forms[0].hasAnyKey() {
 			flags = append(flags, WaitsFlag)
 		}
 		uncounted := slices.DeleteFunc(slices.Clone(cmd.forms[0].syntax.Params[:at]), isKey)

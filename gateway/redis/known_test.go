@@ -97,3 +97,15 @@ func TestIORedisKeepsAPipelinesOrderWithoutStrictWrites(t *testing.T) {
 	}
 	known.Issue(t, "ioredis-reorders-a-redirected-pipeline", wrong)
 }
+
+// If the connection breaks before any reply, it sends both again, and the read then sees the write.
+func TestIORedisResendsNoReadBehindALaterWrite(t *testing.T) {
+	r := newRig("")
+	r.router.cluster.StrictLibraries = true
+	r.send("client setinfo lib-name ioredis\nget b\nfcall once 1 b id 60 incr b\n")
+	var wrong error
+	if taken := r.take(); len(taken) > 1 {
+		wrong = fmt.Errorf("the node got %q", taken)
+	}
+	known.Issue(t, "a-resent-pipeline-with-ids-reads-its-later-writes", wrong)
+}

@@ -64,6 +64,11 @@ func (c *conn) prefixing() Prefixing {
 
 func isKey(p declare.Param) bool { return p.Key || p.AnyKey }
 
+// hasAnyKey reports whether the form takes a key of any slot, as a transfer does its payee.
+func (f *form) hasAnyKey() bool {
+	return slices.ContainsFunc(f.syntax.Params, func(p declare.Param) bool { return p.AnyKey })
+}
+
 // CountedKeys gives the keys that the args of an FCALL count, or nil if they have no such number.
 func CountedKeys(args [][]byte) [][]byte {
 	if len(args) <= CallKey {
@@ -138,17 +143,28 @@ func lacksFirstWord(first, other []byte) bool {
 
 // mixesPrefixes reports whether a key of the form that has just matched lacks the prefix of the only one that its call counts.
 func (r *request) mixesPrefixes() bool {
-	s := r.form.syntax
 	if r.prefix == NoPrefix || r.counted == nil {
 		return false
 	}
-	for i, value := range r.values {
-		if i >= len(s.Params) {
-			i = s.Fixed + (i-s.Fixed)%s.Group()
-		}
-		if isKey(s.Params[i]) && (lacksPrefix(r.counted, value) || r.prefix == PossiblePrefix && lacksFirstWord(r.counted, value)) {
+	for key := range r.allKeys {
+		if lacksPrefix(r.counted, key) || r.prefix == PossiblePrefix && lacksFirstWord(r.counted, key) {
 			return true
 		}
 	}
 	return false
+}
+
+// allKeys gives the keys of the form that has just matched.
+func (r *request) allKeys(yield func(key []byte) bool) {
+	s := r.form.syntax
+	for i, value := range r.values {
+		if i >= len(s.Params) && !s.Repeated {
+			return
+		} else if i >= len(s.Params) {
+			i = s.Fixed + (i-s.Fixed)%s.Group()
+		}
+		if isKey(s.Params[i]) && !yield(value) {
+			return
+		}
+	}
 }

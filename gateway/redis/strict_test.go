@@ -82,3 +82,30 @@ func TestAStrictClusterCountsForARelay(t *testing.T) {
 	h.send("client setinfo lib-name rueidis\nscan 0\n")
 	h.dialled[otherOfB].expect(t, resp("CLIENT", "NO-RESEND", "ON")+resp("scan", "0"))
 }
+
+func TestALibraryThatResendsPipelinesGetsNoWriteBehindAReadOfItsSlot(t *testing.T) {
+	const write = "fcall once 1 b id 60 incr b\n"
+	for pipeline, isUnsafe := range map[string]bool{
+		"get b\n" + write: true,
+		resp("get", "{b}:balance") + "get f\nping\n" + write: true,
+		"get f\nfcall transfer 1 b id 60 f 5\n":              true,
+		"get f\n" + write:                                    false,
+		write + write + "get b\n":                            false,
+	} {
+		for greeting, resends := range map[string]bool{"setinfo lib-name go-redis(,)": true, "setinfo lib-name rueidis": false,
+			"setinfo lib-name go-redis\nclient no-resend on": false} {
+			for _, isStrict := range []bool{false, true} {
+				r := newRig("")
+				r.router.cluster.StrictLibraries = isStrict
+				r.send("client " + greeting + "\n" + pipeline)
+				(&fakeNode{Gateway: r.Gateway}).answerAll(reply{kind: "int", n: 1})
+				if strings.Contains(string(r.out), errReread) != (isUnsafe && resends && isStrict) {
+					t.Errorf("after %q, with strict_writes=%v, %q gave %q", greeting, isStrict, pipeline, r.out)
+				}
+				if got := r.gives(write); got[0] == '-' {
+					t.Errorf("once all was answered, the write gave %q", got)
+				}
+			}
+		}
+	}
+}
