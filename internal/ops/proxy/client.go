@@ -61,6 +61,7 @@ type client struct {
 	login        *login // that its next command waits for
 	isKnown      bool
 	prefix       redis.Prefixing
+	isPHP        bool             // it has named phpredis
 	raisesErrors bool             // it has named a library that takes no error for a result
 	weight       weight           // of the lanes that it uses
 	own          map[*group]*lane // those lanes, if they are apart

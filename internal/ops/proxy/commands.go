@@ -140,7 +140,7 @@ func (c *client) run(args [][]byte) (taken bool) {
 		}
 		c.say(e.Buf)
 	case c.mayBeResend(cmd.effect, args):
-		c.refuse(errSuspect)
+		c.refuse(c.recode(cmd.effect, errSuspect))
 	case p.isStopping:
 		c.deny(cmd, errStopping)
 	default:

@@ -57,7 +57,7 @@ func (c *caller) judge(t *testing.T, value string) (successes int) {
 		before, hasRun := slices.BinarySearch(ran, i)
 		if reply[0] == '$' && !slices.Equal(slices.DeleteFunc(applied(reply[1:]), mayBeLate), ran[:before]) ||
 			c.kinds[i] != reads && !isUnknown(i) && hasRun != (reply == "+OK") ||
-			reply[0] == '-' && !strings.HasPrefix(reply, map[bool]string{true: "-UNAVAILABLE ", false: "-ERR "}[c.kinds[i] == reads]) {
+			reply[0] == '-' && !strings.HasPrefix(reply, map[bool]string{true: "-UNAVAILABLE ", false: "-ERR "}[c.kinds[i] == reads || !isUnknown(i)]) {
 			t.Fatalf("command %d got %.200q, but the writes ran as %v", i, reply, ran)
 		} else if reply[0] != '-' {
 			successes++

@@ -7,7 +7,7 @@ import (
 	"instep/internal/selftest/known"
 )
 
-// It returns false for the code ERR, as for a SET with NX that has lost.
+// It has not said its name, and returns false for the code ERR, as for a SET with NX that has lost.
 func TestPHPRedisThrowsAtAWriteOfUnknownOutcome(t *testing.T) {
 	w := newWorld(t, "")
 	c := w.warm()

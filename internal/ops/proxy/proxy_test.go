@@ -12,6 +12,9 @@ import (
 
 const unknown = "-" + respio.ErrOutcome
 
+// unavailable is a passing fault as a client gets it that names no library.
+func unavailable(text string) string { return "-UNAVAILABLE" + strings.TrimPrefix(text, "ERR") }
+
 func TestWritesWhoseRepliesAreLostApplyOnce(t *testing.T) {
 	w := newWorld(t, "")
 	c := w.warm()
@@ -215,7 +218,7 @@ func TestALongPipelineForAStalledGroupIsBoundedAndAnsweredInTime(t *testing.T) {
 		t.Fatalf("the proxy took %d commands", owed)
 	}
 	w.pass(timeout + 2*tickEvery)
-	w.expect(c, slices.Repeat([]string{"-" + errLate}, 3*maxOwed)...)
+	w.expect(c, slices.Repeat([]string{unavailable(errLate)}, 3*maxOwed)...)
 }
 
 func TestUnfinishedRequestsAreBounded(t *testing.T) {
@@ -226,7 +229,7 @@ func TestUnfinishedRequestsAreBounded(t *testing.T) {
 		stalled = append(stalled, w.connect(large[:100]))
 	}
 	w.pass(tickEvery)
-	w.expect(w.connect(large+"add b 1\nget b\n"), "-"+errNoRoom, "+OK", bulk("1"))
+	w.expect(w.connect(large+"add b 1\nget b\n"), unavailable(errNoRoom), "+OK", bulk("1"))
 	w.expect(w.connect("*6\r\n"+bulk("once")+bulk("b")+bulk("id")+large[4:]), "-"+respio.LeftOpen(errNoRoom))
 	stalled[0].sever()
 	w.pass(2 * tickEvery)
@@ -243,7 +246,7 @@ func TestACommandThatCameWhileTheProxyStoodStillIsNotRun(t *testing.T) {
 	c := w.warm()
 	w.now += timeout
 	c.send("add b 1\n")
-	w.expect(c, "-"+errLate)
+	w.expect(c, unavailable(errLate))
 }
 
 func TestAProxyThatStopsAnswersWhatItHas(t *testing.T) {
@@ -251,7 +254,7 @@ func TestAProxyThatStopsAnswersWhatItHas(t *testing.T) {
 	c := w.connect("add b 1\n")
 	w.stop()
 	c.send("add b 2\n")
-	w.expect(c, "+OK", "-"+errStopping)
+	w.expect(c, "+OK", unavailable(errStopping))
 	if w.pass(longestPipeline + tickEvery); !c.closed || len(w.clients) > 0 {
 		t.Error("the silent client is still connected")
 	}
@@ -264,8 +267,8 @@ func TestAProxyThatStopsCutsNoPipelineThatHasWritten(t *testing.T) {
 	w.pass(longestPipeline / 2)
 	writer.send("add b 1\n")
 	midway.send(" b\n")
-	w.expect(writer, "-"+errStopping)
-	w.expect(midway, "-UNAVAILABLE"+strings.TrimPrefix(errStopping, "ERR"))
+	w.expect(writer, unavailable(errStopping))
+	w.expect(midway, unavailable(errStopping))
 	if !reader.closed {
 		t.Error("a silent client that has written nothing is still connected")
 	}
@@ -501,4 +504,26 @@ func TestANodeChecksPrefixesByTheLibraryOfEachClient(t *testing.T) {
 	w.expect(other, "-ERR prefix unknown")
 	w.expect(w.connect("client setinfo lib-name ioredis\n"+call), "+OK", "-ERR prefix off")
 	w.expect(w.connect("client setinfo lib-name ioredis\nclient no-prefix on\n"+call), "+OK", "+OK", "+OK")
+}
+
+// The first write is under way when its group falls silent, and the second is never sent.
+func TestPHPRedisGetsCodesAtWhichItThrows(t *testing.T) {
+	for name, want := range map[string][]string{
+		"":         {unknown, unavailable(errLate)},
+		"phpredis": {"-UNKNOWN outcome unknown: the write may still take effect", unavailable(errLate)},
+		"redis-py": {unknown, "-" + errLate},
+	} {
+		w := newWorld(t, "")
+		c := w.warm()
+		if name != "" {
+			c.send("client setinfo lib-name " + name + "\n")
+			w.expect(c, "+OK")
+		}
+		w.paused[0] = true
+		for _, reply := range want {
+			c.send("add b 1\n")
+			w.pass(timeout)
+			w.expect(c, reply)
+		}
+	}
 }
