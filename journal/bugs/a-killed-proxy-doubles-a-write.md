@@ -22,6 +22,7 @@ A proxy that finds one makes suspects of the writes of its last seconds, and ref
 | Keep the hashes in the cluster, for other proxies | Not built. A proxy cannot know that another has died, so it would always have to refuse a write that equals one of another's. |
 
 **Tests.** `TestNoLibraryDoublesAWriteWhenTheProxyIsKilled` runs the real libraries. `TestAWriteThatIsResentAfterAKillOfTheProxyDoesNotRunAgain` and `TestAWriteThatIsResentAfterAPauseOfTheProxyDoesNotRunAgain` also failed without the fix.
+With a real pause of 2 s, redis-py with a timeout of 1 s got 2 for its one increment from the proxy of 0.5.0. It now gets `outcome unknown`, and the key has 1.
 
 **Cost.** A checksum for each write, and 1 MiB of `/dev/shm`, which a killed proxy leaves behind. After an interruption, a counter that was in use takes no increment of the same amount without an id for 15 s.
 The file has 262,144 cells, so after 10,000 different writes a second, about a quarter of all others are refused too.

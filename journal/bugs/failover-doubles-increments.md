@@ -23,4 +23,6 @@ A pipeline of redis-py's asyncio client also [resends writes that were answered]
 
 **The default.** A new cluster has `strict_writes=libraries`: a connection that names a library gets no write without an id, unless that is rueidis or node-redis, or it has said `CLIENT NO-RESEND ON`.
 `TestALibraryThatMayResendGetsNoWriteWithoutAnID` shows that, and `TestEachLibraryFollowsThePage` with the real libraries. The cluster file keeps the value in a second field, since 0.5.0 reads a boolean under that name.
-It stays **open** for libraries that give no name, which cannot be told from `redis-cli`. `TestALibraryThatGivesNoNameAppliesNoWriteTwice` is expected to fail.
+It stays **open** for libraries that give no name, which cannot be told from `redis-cli`. Their connections for data need send nothing before the first write, and the map comes on another.
+[The proxy's way](a-killed-proxy-doubles-a-write.md), refusing for 15 s what equals a recent write, does not carry over. The resend goes to another machine, and every client without a name would lose its busy counters for that long at each election, though most never resend.
+`TestALibraryThatGivesNoNameAppliesNoWriteTwice` is expected to fail.

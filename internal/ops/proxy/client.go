@@ -57,6 +57,8 @@ type client struct {
 	replySize int   // of recent reads, fading
 	// overdueUntil is set when a command expires while others wait unread, which may be as old.
 	overdueUntil time.Duration
+	// heldUntil is how long its last loose write holds its commands for other groups.
+	heldUntil time.Duration
 
 	login        *login // that its next command waits for
 	isKnown      bool
@@ -264,7 +266,7 @@ func (c *client) forward(q *request) (left bool) {
 		cost = max(cost, int(q.size)+int(p.large[q.slot])*largeSize)
 	}
 	switch weight := c.weigh(q); {
-	case c.isBehind(), p.followsLooseWrite(q):
+	case c.isBehind(), p.followsLooseWrite(q), c.awaitsOwnLooseWrite(q):
 		return false
 	case c.inLanes == 0:
 		c.weight = weight

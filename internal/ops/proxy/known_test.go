@@ -33,3 +33,20 @@ func TestAProxyOnAnotherMachineDoublesNoWrite(t *testing.T) {
 	}
 	known.Issue(t, "a-killed-proxy-doubles-a-write", wrong)
 }
+
+func TestAWriteToASilentGroupDoesNotLandBehindItsClientsCommandForAnother(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.warm()
+	w.paused[0] = true
+	for _, command := range []string{"add b 1\n", "add a 1\n"} {
+		c.send(command)
+		w.pass(timeout)
+	}
+	hasPassed := w.stores[1].values["a"] != ""
+	w.paused[0] = false
+	var wrong error
+	if w.pass(timeout); hasPassed && w.stores[0].values["b"] != "0" {
+		wrong = fmt.Errorf("it got %q, and the first write then ran", c.out)
+	}
+	known.Issue(t, "a-write-of-unknown-outcome-lands-behind-one-for-another-group", wrong)
+}

@@ -131,6 +131,7 @@ func (l *lane) tick() {
 		return
 	}
 	l.wake()
+	l.hurry()
 	if k, now := l.link, l.proxy.net.Now(); k.isOpen() && len(k.flight) > 0 && k.flight[0].client != nil && now >= k.heard+heldAfter {
 		l.proxy.heldUntil[k.flight[0].slot] = now + heldFor
 	}

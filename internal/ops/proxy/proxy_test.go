@@ -97,8 +97,10 @@ func TestAResentReadTellsOfTheWriteThatWasGivenUpBeforeIt(t *testing.T) {
 		w.pass(tickEvery)
 	}
 	delayed := slow.out
-	slow.out = nil
 	slow.sever()
+	for _, to := range w.wires {
+		to.out = nil // nor does a SESSION.SETTLE on another connection arrive
+	}
 	w.paused[0] = false
 	w.pass(0)
 	slow.out = delayed
@@ -307,6 +309,8 @@ func TestAWriteThatWasGivenUpHoldsOnlyItsSlotAndItsClient(t *testing.T) {
 	w.locked = "f" // in another slot of b's group
 	w.heldUntil[redis.Slot([]byte("f"))] = heldFor
 	c.send("add f 1\n")
+	w.expect(c)
+	w.locked = w.groups[0].lanes[apart].name // so that it cannot be settled on another connection
 	w.pass(timeout)
 	w.expect(c, unknown)
 	c.send("add b 2\n")
@@ -526,4 +530,38 @@ func TestPHPRedisGetsCodesAtWhichItThrows(t *testing.T) {
 			w.expect(c, reply)
 		}
 	}
+}
+
+func TestAWriteThatWasGivenUpDoesNotLandBehindItsClientsCommandForAnotherGroup(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.warm()
+	w.locked = "f" // in b's group
+	c.send("add f 1\n")
+	for len(c.out) == 0 {
+		w.pass(tickEvery)
+	}
+	c.out = nil
+	c.send("add a 1\n")
+	for len(c.out) == 0 {
+		w.pass(tickEvery)
+	}
+	w.locked = ""
+	if w.expect(c, "+OK"); w.stores[0].values["f"] != "" {
+		t.Error("the first write ran after the second")
+	}
+}
+
+func TestAWriteToASilentGroupHoldsItsClientsOtherCommandsOnlyForAMoment(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.warm()
+	w.paused[0] = true
+	c.send("add b 1\n")
+	w.pass(timeout)
+	w.expect(c, unknown)
+	c.send("add a 1\n")
+	w.expect(c)
+	w.pass(timeout / 2)
+	w.expect(c, "+OK")
+	c.send("get a\n")
+	w.expect(c, bulk("1"))
 }

@@ -86,18 +86,35 @@ func (l *lane) settleIfDue() {
 	if !isDue || k.isSettling {
 		return
 	}
-	upTo := l.last
-	for _, requests := range []queue{l.waiting, k.flight} {
-		if i := slices.IndexFunc(requests, func(q *request) bool { return q.number != 0 && !q.isDone }); i >= 0 {
-			upTo = requests[i].number - 1
-		}
-	}
-	if upTo > l.settled {
+	if upTo := l.mayBeSettled(); upTo > l.settled {
 		l.kept = 0
 		l.settledAt = l.proxy.net.Now()
 		k.isSettling = true
-		l.sendOwn(upTo, "SESSION.SETTLE", l.group.key, l.name, strconv.FormatInt(upTo, 10))
+		l.sendOwn(upTo, l.settleCommand(upTo)...)
 	}
+}
+
+// mayBeSettled gives the number before the first that still needs its reply.
+func (l *lane) mayBeSettled() int64 {
+	queues := []queue{l.waiting}
+	if l.link != nil {
+		queues = []queue{l.link.flight, l.waiting}
+	}
+	for _, requests := range queues {
+		if i := slices.IndexFunc(requests, func(q *request) bool { return q.client != nil && q.number != 0 && !q.isDone }); i >= 0 {
+			return requests[i].number - 1
+		}
+	}
+	return l.last
+}
+
+func (l *lane) settleCommand(upTo int64) []string {
+	return []string{"SESSION.SETTLE", l.group.key, l.name, strconv.FormatInt(upTo, 10)}
+}
+
+func (l *lane) hasSettled(upTo int64) {
+	l.settled = max(l.settled, upTo)
+	l.release(upTo)
 }
 
 func (l *lane) sendOwn(number int64, words ...string) {
@@ -112,8 +129,7 @@ func (l *lane) takeOwn(q *request, reply []byte) {
 	if q.number != 0 {
 		k.isSettling = false
 		if reply[0] == '+' {
-			l.settled = q.number
-			l.release(q.number)
+			l.hasSettled(q.number)
 		}
 		return
 	}
