@@ -12,7 +12,7 @@
 
 **Tests.** `TestAHostThatWakesTakesNoEndedPassword`, `TestAHostThatReachesNobodyTakesNoEndedPassword`.
 
-**Cost.** A host in a minority answers a new client's `AUTH` with `LOADING`, where its commands got `CLUSTERDOWN`. The first login after a start or a lapse holds the host's loop for one comparison: at most 2 s, or 50 ms while its links are down. That was not timed.
+**Cost.** A host in a minority answers a new client's `AUTH` with `LOADING`, where its commands got `CLUSTERDOWN`. A login during the comparison after a start or a lapse holds the host's loop: at most 1 s, or 50 ms while its links are down. That was not timed.
 
 ## The metrics, and designs that need no majority
 

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +12,7 @@ import (
 )
 
 // A host that has been paused or cut off may have missed the end of a password. So it judges a login by its own
-// file only while it has never lost touch with most of a group. Otherwise the login makes it compare again.
+// file only while it has never lost touch with most of a group. It compares again once its links are back, or for a login.
 // If that fails, a design that serves without a majority, and the metrics, go on with the password that the host knows.
 // They refuse the one before it, which a rotation was about to end.
 
@@ -20,6 +21,8 @@ const (
 	touchLapse = 2 * time.Second
 	// briefWait is how long a login waits for a comparison that will probably fail. The host's loop waits with it.
 	briefWait = 50 * time.Millisecond
+	// longWait is for one that will probably succeed. A loop that waited for touchLapse would lose its links.
+	longWait = touchLapse / 2
 )
 
 // contact says whether a host's passwords are current. Any goroutine may use it.
@@ -27,6 +30,8 @@ type contact struct {
 	comparison *comparison
 	// isLone says that the host has no peers, and goes by most of the others that it compares with.
 	isLone bool
+	// isConsulted says that logins go by it.
+	isConsulted bool
 
 	mu       sync.Mutex
 	until    time.Time     // the passwords are current
@@ -43,7 +48,7 @@ func newContact(p *comparison, needsMost bool) *contact {
 	if len(p.machine.Peers(p.host)) == 0 {
 		review.Last = (&contact{comparison: p, isLone: true, isLinked: true}).review
 	}
-	if p.machine.Password != "" && len(p.others) > 0 {
+	if t.isConsulted = p.machine.Password != "" && len(p.others) > 0; t.isConsulted {
 		p.machine.ReviewPasswordsWith(review)
 	}
 	return t
@@ -59,7 +64,8 @@ func (t *contact) coversGroup(c *deploy.Cluster, counts func(host int) bool) boo
 	return len(nodes) == 0 || slices.ContainsFunc(nodes, func(n deploy.Node) bool { return t.comparison.areMost(c, n.Group, counts) })
 }
 
-// sample prolongs a touch that has not lapsed.
+// sample prolongs a touch that has not lapsed, and renews one that has. Links outlast a fault of the name servers, and
+// so logins must not be the first to need those.
 func (t *contact) sample(c *deploy.Cluster, isWell func(peer int) bool) {
 	isLinked := t.coversGroup(c, isWell)
 	t.mu.Lock()
@@ -70,6 +76,8 @@ func (t *contact) sample(c *deploy.Cluster, isWell func(peer int) bool) {
 	}
 	if t.isLinked = isLinked; isLinked && now.Before(t.until) {
 		t.until = now.Add(touchLapse)
+	} else if isLinked && t.isConsulted && !now.Before(t.waitEnds) {
+		t.begin(now)
 	}
 }
 
@@ -95,39 +103,49 @@ func (t *contact) join() (round chan struct{}, waitEnds time.Time) {
 	now := time.Now()
 	if now.Before(t.until) {
 		return nil, now
-	} else if t.round == nil {
-		t.round, t.waitEnds = make(chan struct{}), now.Add(briefWait)
-		if t.isLinked {
-			t.waitEnds = now.Add(admin.AskTimeout)
-		}
-		go t.compare(t.round)
 	}
+	t.begin(now)
 	return t.round, t.waitEnds
+}
+
+// begin starts a comparison, unless one runs. It needs the lock.
+func (t *contact) begin(now time.Time) {
+	if t.round != nil {
+		return
+	}
+	t.round, t.waitEnds = make(chan struct{}), now.Add(briefWait)
+	if t.isLinked {
+		t.waitEnds = now.Add(longWait)
+	}
+	go t.compare(t.round)
 }
 
 // compare is one round. It ends when enough hosts have been heard, or all have had their time.
 func (t *contact) compare(round chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	began, c := time.Now(), t.comparison.machine.Current()
+	c := t.comparison.machine.Current()
 	others := t.comparison.othersIn(c)
-	heard := map[int]bool{}
+	asked := map[int]time.Time{} // of the hosts that have answered
+	// A pause in the middle of the round leaves the touch lapsed. The lookup of a name comes before the question.
+	isHeard := func(host int) bool { return time.Since(asked[host]) < admin.AskTimeout+touchLapse }
 	admin.Each(others, func(other int) error {
-		if err := t.comparison.compareWith(ctx, other); err != nil {
+		connected := time.Now()
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected = time.Now() }}
+		if err := t.comparison.compareWith(httptrace.WithClientTrace(ctx, trace), other); err != nil {
 			return err
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if heard[other] = true; t.coversGroup(c, func(host int) bool { return heard[host] }) {
+		if asked[other] = connected; t.coversGroup(c, isHeard) {
 			cancel()
 		}
 		return nil
 	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// A pause in the middle of the round leaves the touch lapsed.
-	isCovered := t.coversGroup(c, func(host int) bool { return heard[host] })
-	if isCovered && time.Since(began) < admin.AskTimeout+touchLapse {
+	isCovered := t.coversGroup(c, isHeard)
+	if isCovered {
 		t.until = time.Now().Add(touchLapse)
 	}
 	if t.isLone { // it has no links to sample
