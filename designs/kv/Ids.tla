@@ -62,13 +62,16 @@ LOCAL IsDated(c) == c.args[2] # "" /\ SubSeq(c.args[2], 1, 1) = "@"
 LOCAL Seconds(c) == IF IsDated(c) THEN SubSeq(c.args[2], 2, Len(c.args[2])) ELSE c.args[2]
 Lasts(c) == c.args[2] # "0"
 
-(* The last millisecond of the id of a first attempt. *)
-IdEnd(s, c) == 1000 * ToInt(Seconds(c)) + (IF IsDated(c) THEN 0 ELSE s.now)
+(* A minority's wrong clocks can make the group's time late as a lifetime begins, and early as it ends, by less than this in all. *)
+LOCAL Margin(s) == IF Since(s, "_fixes") THEN 2000 ELSE 0
+
+(* The last millisecond of the id of an attempt that was first, at the time `begun`. *)
+IdEnd(s, c, begun) == 1000 * ToInt(Seconds(c)) + (IF IsDated(c) THEN 0 ELSE begun + Margin(s))
 
 LOCAL Objection(s, c) ==
     CASE ~IsInt(Seconds(c)) \/ ToInt(Seconds(c)) \notin 0..LastSecond -> "ERR an id's lifetime must be a number of seconds, or @ and a Unix time in seconds"
       [] c.args[1] = "" /\ Lasts(c) -> "ERR id must have from 1 to 64 bytes"
-      [] IdEnd(s, c) < s.now        -> "IDEXPIRED the id's time has passed: an earlier attempt may have taken effect"
+      [] IdEnd(s, c, s.now) < s.now -> "IDEXPIRED the id's time has passed: an earlier attempt may have taken effect"
       [] OTHER                      -> ""
 
 IsFirstAttempt(s, c) == Objection(s, c) = "" /\ ~IsRemembered(s, c)

@@ -12,6 +12,7 @@ EXTENDS Answers, Deadlines
 
 LongestValue == 8
 LongestRow == 1000
+IdMargin == 2000  \* milliseconds for which an id outlasts its number of seconds
 
 (* Each takes the data and the words after the command's name. *)
 GET(data, words) == Outcome(data, IF Has(data, words[1]) THEN SaysString(data[words[1]]) ELSE Silence)
@@ -189,7 +190,7 @@ ONCE(s, request) ==
     LET lifetime == request.args[2]
         isRelative == IsInt(lifetime)
         digits == IF isRelative THEN lifetime ELSE SubSeq(lifetime, 2, Len(lifetime))
-        end == IF isRelative THEN s.now + 1000 * ToInt(digits) ELSE 1000 * ToInt(digits)
+        end == IF isRelative THEN s.now + 1000 * ToInt(digits) + (IF "_fixes" \in s.lacks THEN 0 ELSE IdMargin) ELSE 1000 * ToInt(digits)
         ran == IF request.op = "transfer" THEN TRANSFER(s, request.key, request.args[3], request.args[4])
                ELSE Plain(s, [request EXCEPT !.op = request.args[3], !.key = request.args[4], !.args = SubSeq(@, 5, Len(@))])
         puts == Kept!Remember(s, request, end, ran.reply)

@@ -23,7 +23,7 @@ LOCAL Begun(slip) == UnpackInt(slip[5])
 LOCAL Token(slip) == slip[6]
 LOCAL SlipOf(c) == SubSeq(c.args, 1, 6)
 LOCAL Order(from, slip) == Cmd("transfer", <<from>> \o SubSeq(slip, 1, 4))
-LOCAL EndOfId(from, slip) == IdEnd([now |-> Begun(slip)], Order(from, slip))
+LOCAL EndOfId(s, from, slip) == IdEnd(s, Order(from, slip), Begun(slip))
 
 Debits == INSTANCE Table WITH Name <- "q", Key <- STRING \X Int, Row <- Seq(STRING)
 
@@ -58,6 +58,7 @@ LOCAL HasEndedBy(time, hold) == hold.expiry # Never /\ hold.expiry < time
 
 LOCAL InDoubt == "TRYAGAIN the key is in a transaction that has not ended"
 LOCAL Untraced == "ERR outcome unknown: the payer is debited, and a group has lost the record of the credit"
+LOCAL Unmatched == "ERR outcome unknown: the write may still take effect"
 LOCAL NoCounter == "ERR value is not an integer or out of range"
 
 LOCAL Balance(s, key) == IF key \in DOMAIN s.strings THEN s.strings[key] ELSE "0"
@@ -139,8 +140,8 @@ LOCAL Settling(from, slip, words) == Send(Cmd("transfer.settle", <<from>> \o sli
 LOCAL VouchedCredit(s, slip, from) ==
     LET order == Order(from, slip)
         mark == PostmarkOf(slip)
-        lasts == Lasts(order) /\ EndOfId(from, slip) >= s.now
-        receipted == Append(Receipts!Put(s, order, EndOfId(from, slip)), Settling(from, slip, <<"", "receipt">>))
+        lasts == Lasts(order) /\ EndOfId(s, from, slip) >= s.now
+        receipted == Append(Receipts!Put(s, order, EndOfId(s, from, slip)), Settling(from, slip, <<"", "receipt">>))
         did == IF lasts /\ "_room" \in s.lacks THEN Does(OutOfMemory, <<>>) ELSE Deposit(s, slip)
     IN CASE Lasts(order) /\ Receipts!Has(s, order, Begun(slip)) -> receipted
          [] mark.tries > 0 /\ ~lasts /\ (mark.forgetful \/ Era(s) = "") -> <<Settling(from, slip, <<Untraced>>)>>
@@ -175,7 +176,7 @@ LOCAL IsQueueFull(s, from, slip, hold) ==
 (* The transfer ends with what `did` says. Its id keeps the reply `kept`. *)
 LOCAL End(s, from, slip, hold, did, kept) ==
     LET c == Order(from, slip)
-        memo == IF IsPassing(s, did.reply) /\ Lasts(c) THEN <<DropId(s, c)>> ELSE Remember(s, c, EndOfId(from, slip), kept)
+        memo == IF IsPassing(s, did.reply) /\ Lasts(c) THEN <<DropId(s, c)>> ELSE Remember(s, c, EndOfId(s, from, slip), kept)
     IN Does(did.reply, did.effects \o Keep(from, [hold EXCEPT !.open = @ - 1]) \o memo)
 
 LOCAL Reserve(s, from, slip, hold) ==
@@ -237,11 +238,14 @@ LOCAL Settle(s, c, slip, hold) ==
 (* A message's own reply goes to nobody. *)
 LOCAL Answered(slip, did) == Does(Ok, IF IsPending(did.reply) THEN did.effects ELSE Append(did.effects, Resolve(Token(slip), did.reply)))
 
+(* In a group that has been trusted, a settle without a voucher may be a forgotten transfer's, with the token of an open one. *)
+LOCAL Told(s, sent, did) == IF Era(s) = "" \/ IsVouched(sent) THEN did ELSE [did EXCEPT !.reply = Failure(Unmatched)]
+
 LOCAL Redeem(s, c) ==
     LET sent == SlipOf(c)
         key == VoucherKey(Token(sent))
         hold == HoldOn(s, c.key)
-        Settled(slip, before) == Answered(slip, Settle(s, c, slip, before)).effects
+        Settled(slip, before) == Answered(slip, Told(s, sent, Settle(s, c, slip, before))).effects
     IN CASE ~IsVouched(sent) -> IF hold.reserved - hold.rider.vouched >= Amount(sent) THEN Settled(sent, hold) ELSE <<>>
          [] Vouchers!Has(s, key) /\ Vouchers!Get(s, key).sent = sent ->
                 Settled(Unmarked(sent), IF IsUnsettled(s, key) THEN [hold EXCEPT !.rider.vouched = @ - Amount(sent)] ELSE hold)

@@ -219,12 +219,14 @@ MostGetsAhead == 24
             else if (/\ r.body.op = GetOp /\ (behind <= LogLast(log) \/ (words = <<>> /\ gathered = <<>>))
                      /\ ~isFenced /\ slim /\ bulky <= applied /\ ~noRoom /\ ~holding /\ ~isWary /\ ~doubted
                      /\ LET c == AfterGets(requests, i, MostGetsAhead)
-                        IN IsAlwaysLogged(c) /\ ~IsDisabled(c, logLevel) /\ (IsNumbered(c) => logLevel >= SessionLevel)) {
+                        IN IsAlwaysLogged(c) /\ ~IsDisabled(c, logLevel) /\ (IsNumbered(c) => logLevel >= SessionLevel)
+                           /\ ~AwaitsFixes(c, logLevel, lineage, known, limit)) {
                 Ride(r, r.body);
                 conns[r.conn] := Max(behind, LogLast(log) + 1);
             } else if (IsQuery(r.body) /\ (logLevel >= SessionLevel \/ r.body.op \notin TimedOps)) { TakeRead(r, behind, isFenced); }
             else if (r.body.op = "backupHold") { TakeHold(r); }
             else if (r.body.op = "backupRelease") { EndHold(r); }
+            else if (AwaitsFixes(r.body, logLevel, lineage, known, limit)) { Deny(r, NotYetFixed, behind); }
             else if (IsNumbered(r.body) \/ ManagesSession(r.body)) { TakeInSession(r, behind, noRoom); }
             else if (IsDisabled(r.body, logLevel)) { Deny(r, NotEnabled, behind); }
             else if (Strays(r.body)) { Deny(r, CrossSlot, behind); }

@@ -35,7 +35,7 @@ ResendsExplainTheLog == monitor.pending = <<>> => \E w \in monitor.worlds : w.st
 
 (* Only the machine may tell one of its own ids that there is no room. *)
 OwnIdsAreNotRefused ==
-    \A n \in Node : \A q \in Elements(reads[n] \o later[n]) :
+    \A n \in Node : \A q \in Elements(reads[n] \o later[n] \o IF InMixedModel THEN <<>> ELSE writes[n]) :
         (q.cmd.op = "refused" /\ <<q.conn, q.seq>> \in DOMAIN monitor.pending) => monitor.pending[<<q.conn, q.seq>>].op.op \notin IdOps
 
 (* Each request that a client waits for is in exactly one place, so it gets one reply. *)

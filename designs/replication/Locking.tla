@@ -5,7 +5,8 @@
 (* lock.                                                                     *)
 (*                                                                           *)
 (* Those who wait for a key take turns with the commands that lock it: all   *)
-(* of the first go when it is free, and then all of the second.              *)
+(* of the first go when it is free, and then all of the second. But nobody   *)
+(* yields a turn while the key is held by a command that is stuck.           *)
 EXTENDS Entries
 
 TogetherBytes == 1000  \* about the most that a batch takes of one connection's commands that lock one key. instep.toml sets it.
@@ -61,7 +62,10 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
         yielding = {},      \* keys whose locking commands wait: the sought ones, and those whose turn has just come
 
         \* The requests that wait for each token.
-        promised = <<>>,    \* @type: Bytes -> Seq({conn: Int, seq: Int, marks: Set(Bytes)});
+        promised = <<>>,    \* @type: Bytes -> Seq({conn: Int, seq: Int, key: Bytes, marks: Set(Bytes)});
+        \* The key of each token that has been waited for in vain and has no reply yet, and how many such each key has.
+        stuckTokens = <<>>, \* @type: Bytes -> Bytes;
+        stuckKeys = <<>>,   \* @type: Bytes -> Int;
 
         \* The tokens and the deferred requests that were there a period ago, and the requests that wait no longer.
         oldTokens = {}, oldRequests = {}, overdue = {};
@@ -122,7 +126,7 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
             with (ahead = {one \in MarksAhead(r.conn, r.body, batchMarks, marks) : one \in DOMAIN marks}) {
                 if (ahead # {}) { WaitFor(r, ahead); }
                 else if (<<r.conn, r.seq>> \in overdue) { oldRequests := oldRequests \ {<<r.conn, r.seq>>}; }
-                else if (r.body.op \in LockingOps) { if (r.body.key \in yielding) { Postpone(r); }; }
+                else if (r.body.op \in LockingOps) { if (r.body.key \in yielding /\ r.body.key \notin DOMAIN stuckKeys) { Postpone(r); }; }
                 else {
                     with (busy = BusyKeys(r.body, locked, claims)) {
                         if (busy # {}) {
@@ -164,7 +168,7 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
         if (IsAwaited(writes, applied)) {
             with (token = did.reply.items[1][1], left = MarksLeftBy(Head(writes).conn, c, HasBegun(did.effects))) {
                 LeaveMarks(left);
-                promised := (token :> Append(ValueOr(promised, token, <<>>), [conn |-> Head(writes).conn, seq |-> Head(writes).seq, marks |-> left])) @@ promised;
+                promised := (token :> Append(ValueOr(promised, token, <<>>), [conn |-> Head(writes).conn, seq |-> Head(writes).seq, key |-> c.key, marks |-> left])) @@ promised;
             };
             writes := Tail(writes);
         };
@@ -178,8 +182,24 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
         oldTokens := oldTokens \ {token};
     }
 
+    macro Unstick(token) {
+        if (token \in DOMAIN stuckTokens) {
+            with (key = stuckTokens[token]) { CountDown(stuckKeys, key); };
+            stuckTokens := Remove(stuckTokens, token);
+        };
+    }
+
+    macro BreakPromise(token) {
+        Unstick(token);
+        with (key = promised[token][1].key) {
+            stuckTokens := (token :> key) @@ stuckTokens;
+            CountUp(stuckKeys, key);
+        };
+        Fulfil(token, Unknown);
+    }
+
     macro BreakPromises(tokens) {
-        with (given = InOrder(tokens)) { for (nth \in 1..Len(given)) { Fulfil(given[nth], Unknown); }; };
+        with (given = InOrder(tokens)) { for (nth \in 1..Len(given)) { BreakPromise(given[nth]); }; };
     }
 
     \* Nobody waits for long on a group that is down. But a long pipeline may take its time, as long as it moves.

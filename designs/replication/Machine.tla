@@ -43,6 +43,7 @@ TooLarge    == Failure("ERR the command was not run: it writes a row that is too
 StringTooLong  == Failure("ERR the command was not run: it writes a string that is too long")
 ClocksDisagree == Failure("ERR the command was not run: too few of the group's clocks agree on the time")
 NotUnderOnce   == Failure("ERR the command was not run: ONCE cannot repeat the reply of one that may lock its key")
+NotYetFixed    == Failure("ERR outcome unknown: the group was trusted with disks of an earlier release, and runs this only once all its nodes answer")
 StillLocked == Failure("TRYAGAIN the key is in a transaction that has not ended")
 CrossSlot   == Failure("CROSSSLOT the command writes a key in another slot than its first key's")
 

@@ -8,6 +8,8 @@ EXTENDS Service
 (* A machine that stores the time itself is `beyond` this, and is not judged from then on. *)
 FirstStore == [latest |-> <<>>, shelf |-> <<>>, beyond |-> FALSE] @@ EmptyStore
 
+IdLeeway == 0  \* milliseconds by which an id may outlast the time in its row. A design's instep.toml may set it.
+
 Greater(a, b) == IF a > b THEN a ELSE b
 Shifted(time, by) == IF AddFits(time, by) THEN time + by ELSE time
 DeadlinesIn(store) == {p \in DOMAIN store.rows : TableOf(p) \in {ExpiryTable, AlarmTable, IdTable}}
@@ -36,7 +38,7 @@ Unpinned(store, pinned, after, lo, hi) ==
         New(p, time) == Shifted(Earliest(after, p), time - pinned.now)
     IN [after EXCEPT !.now = 0,
                      !.rows = [p \in DeadlinesIn(after) |-> IF IsOld(p) THEN store.rows[p] ELSE Redated(after, p, New(p, lo))] @@ @,
-                     !.latest = [p \in DeadlinesIn(after) |-> IF IsOld(p) THEN store.latest[p] ELSE New(p, hi)]]
+                     !.latest = [p \in DeadlinesIn(after) |-> IF IsOld(p) THEN store.latest[p] ELSE New(p, hi + IF TableOf(p) = IdTable THEN IdLeeway ELSE 0)]]
 
 Passed(store, p) ==
     LET pinned == Pinned(store, Earliest(store, p), FALSE)

@@ -21,6 +21,7 @@ ExamplesOf(kind, client, i, mark) ==
     IN CASE kind = "link"   -> {Request("link", <<"k", "c">>)}
          [] kind = "follow" -> {Request("follow", <<"k", mark>>)}
          [] kind \in {"lease", "remind", "nag", "time", "offer", "link once", "unlink"} -> {Request(kind, <<"k">>)}
+         [] kind = "next link once" -> {Numbered(Request("link once", <<"k">>), "s", i)}
          [] kind = "lease b" -> {Request("lease", <<"b">>)}
          [] kind = "remind b" -> {Request("remind", <<"b">>)}
          [] kind = "link b" -> {Request("link", <<"b", "k">>)}

@@ -91,7 +91,10 @@ Absent(t, keys) == {k \in keys : k \notin DOMAIN t}
         if (e.space = "rows") { RowEffect(e); }
         else if (e.space = "strings") { StringEffect(e); }
         else if (e.space = "mail") { Post(e); }
-        else if (e.key \in DOMAIN promised) { with (outcome = IF serving THEN ResolvedTo(e) ELSE Unknown) { Fulfil(e.key, outcome); }; };
+        else {
+            Unstick(e.key);
+            if (e.key \in DOMAIN promised) { with (outcome = IF serving THEN ResolvedTo(e) ELSE Unknown) { Fulfil(e.key, outcome); }; };
+        };
     }
 }
 *)

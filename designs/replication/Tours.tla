@@ -238,6 +238,8 @@ LockTours == {Tour(stops, <<>>) : stops \in {
     <<Opened, Stuck, Wearying(Asking(<<"next set">>))>>,
     <<Wearying(Piping(<<"lock far", "lock b">>))>>,
     <<Stuck, Wearying(AskingBoth(<<"get">>, <<"lock far">>))>>,
+    <<Stuck, Wearying(Asking(<<"lock far">>))>>,
+    <<[pipeline |-> 2] @@ Wearying(AskingBoth(<<"lock far", "lock far">>, <<"get">>))>>,
     <<Stuck, [hangUps |-> TRUE] @@ AskingBoth(<<"get">>, <<"get">>)>>,
     <<Piping(<<"lock by b", "get b">>)>>, <<Piping(<<"lock by b", "lock b by k">>)>>,
     <<Asking(<<"poke", "lock once">>), Piping(<<"lock b by k", "poke">>)>>,
@@ -365,4 +367,12 @@ TrustTours == {
     Prepared(Founded \o <<Unheard({3}, BeatOfAll), BeatOfAll, TourStop([fails |-> {2}]), OneBeat, Asking(<<"incr">>), Parted({}, Pausing)>>, <<>>),
     Prepared(Founded, <<[asks |-> << <<"incr">>, <<>> >>] @@ Trusting(<<2>>, <<"1", "2">>)>>),
     GivingUp(<<"incr">>), GivingUp(<<"incr", "incr">>)}
+
+(* While node 3 is silent, the group stays below FixLevel. It has been trusted or not, and the operator may want it there. *)
+Poking == Asking(<<"poke">>)
+FixTours == {Prepared(stops, <<>>) : stops \in {
+    Founded \o <<Poking, Asking(<<"incr">>), Limiting(0), Poking>>,
+    <<Trusting(<<1, 2>>, <<"1">>), Batching(Piping(<<"get", "poke">>))>>,
+    <<Electing(1), Poking>>, <<Parted({}, Electing(1)), BeatOfAll, Poking>>}}
+    \cup {Prepared(Founded, <<Asking(<<"poke", "incr">>)>>)}
 =============================================================================

@@ -59,6 +59,12 @@ Wanted(logLevel, known, limit) ==
         common == CHOOSE l \in levels : \A other \in levels : l <= other
     IN IF logLevel > limit THEN limit ELSE IF common > logLevel THEN common ELSE logLevel
 
+(* Below FixLevel, a message that `trust` has left over can give a new locking command its reply. So a group that has been  *)
+(* trusted takes none while only the silence of some nodes keeps it there. Beside older nodes, it must do as they would.     *)
+AwaitsFixes(c, logLevel, lineage, known, limit) ==
+    /\ ~HasFixes(logLevel) /\ c.op \in LockingOps /\ lineage # <<>> /\ HasFixes(limit)
+    /\ {known[p] : p \in DOMAIN known} \cap 1..FixLevel - 1 = {}
+
 (* A join entry's ticket is l for "at least level l", and -l - 1 for "down to level l". A new *)
 (* leader can say the first before it has applied its log, and so before it knows the level.  *)
 LevelChange(from, to) == IF to < from THEN -to - 1 ELSE to

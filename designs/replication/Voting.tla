@@ -159,6 +159,8 @@ EXTENDS Entries
         bulky := 0;
         InheritBackup();
         logged := kept;
+        stuckTokens := <<>>;  \* a snapshot may have passed over their replies
+        stuckKeys := <<>>;
         Restart(patience);
     }
 

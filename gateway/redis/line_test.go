@@ -2,6 +2,7 @@ package redis
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"instep/gateway/respio"
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/clients/quota"
+	"instep/internal/selftest/known"
 )
 
 // another connects one more client to the rig's gateway.
@@ -50,6 +52,29 @@ func TestHeavyWritersTakeTurnsAndLightOnesGoBy(t *testing.T) {
 			t.Fatalf("the connections were served in the order %v", order)
 		}
 	}
+}
+
+// The node answers a later write, so it is not at work on the first connection's requests.
+func TestAConnectionThatIsPutAsideHoldsUpNoOther(t *testing.T) {
+	r := newRig("")
+	aside := r.another()
+	aside.send(resp("GET", "b") + strings.Repeat(resp("SET", "b", strings.Repeat("v", 100_000)), 60))
+	r.Requests()
+	r.send(resp("INCR", "{f}n"))
+	later, _ := r.Requests()
+	r.Reply(later[0].Conn, later[0].Seq, reply{kind: "ok"}.body())
+	for !aside.paused && len(aside.in) > 0 {
+		aside.send("")
+	}
+
+	modest := r.another()
+	modest.send(resp("SET", "{f}n", strings.Repeat("v", 2*lightBytes)))
+	r.after(200*time.Millisecond, leading)
+	var wrong error
+	if modest.paused {
+		wrong = errors.New("a write of 2 KiB waits in line at an idle node")
+	}
+	known.Issue(t, "a-pipeline-behind-a-locked-payer-fills-the-gateways-window", wrong)
 }
 
 // crowd is a rig with many clients that each have much to ask, and a node that answers when told.

@@ -1,6 +1,6 @@
 # A pipeline behind a locked payer fills the gateway's window
 
-**Found by** an independent tester (a model) of the core. It is open, and has no test yet.
+**Found by** an independent tester (a model) of the core. It is open. `TestAConnectionThatIsPutAsideHoldsUpNoOther` is expected to fail.
 
 - **Promise.** T19: "A group that is down holds up the payers of its transfers and no other key". T15 adds only the requests behind on the *same* connection.
 - **Do.** No proxy. Ann pays a paused group. One client repeats a pipeline of `GET ann` and 60 `SET`s of 100 KB. Another client sets 2 KB under a key of another slot of Ann's group.

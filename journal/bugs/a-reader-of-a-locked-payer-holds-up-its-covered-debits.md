@@ -1,11 +1,16 @@
-# A reader of a locked payer holds up its covered debits
+# A reader of a locked payer held up its covered debits
 
-**Found by** an independent tester (a model) of the core. It is open, and has no test yet.
+**Found by** an independent tester (a model) of the core.
 
-- **Promise.** T15, docs/store.md: "Credits do not wait, nor does a debit that the balance covers beside those under way."
-- **Do.** Ann has 1,000, and pays 1 to a paused group. One client polls `GET ann`. Another pays 1 from Ann to a group that serves.
-- **Expected.** `OK` in milliseconds, as without the reader (the control).
-- **Got.** Each payment takes 1.0 to 1.2 s (against 6 to 17 ms), for as long as the other group is down.
-- **Cause.** designs/replication/Locking.tla, `Screen`: a locking command is postponed while its key is in `yielding`, to give the reader a turn. The lock cannot end, so the debit waits until it is itself `overdue`, and so does all behind it on its connection.
-- **A fix that is yet to be tried.** Stop yielding to readers of a key whose lock has outlasted a weary period (or a few round trips), until it has been unlocked.
-- **How often.** 2 of 2 runs. The control was right.
+**How it showed.** Ann has 1,000, and pays 1 to a paused group. One client polls `GET ann`. Each payment of 1 from Ann to a group that serves then took 1.0 to 1.2 s, against 6 to 17 ms without the reader.
+
+**Cause.** `Screen` in Locking.tla postpones a locking command while a reader waits for its key, to give that a turn. The lock could not end, so the debit waited until it was itself overdue.
+
+**Fix.** A leader notes each token whose client it has told `ERR outcome unknown`, until its reply comes. Nobody yields a turn for a key that has one.
+To go by the lock's age would have starved the readers once the payee's group was back, since debits that overlap keep a key locked for ever.
+
+**Test.** The scene `stuck-payer` requires both: prompt debits, and then a reader's turn.
+
+**Cost.** A leader keeps a token and a key for each such transfer.
+
+**What is left.** Debits can wait once, until the first transfer's client is answered. A new leader knows of a stuck transfer only once a client has repeated it or sent another.

@@ -8,6 +8,6 @@
 
 **Fix.** It logs the twin under the number.
 
-**Test.** Only the finder's script shows it.
+**Test.** `recall-numbered.cfg`, in which `TestAMistakeWhereTwoFeaturesMeetFailsACheck` plants the old refusal.
 
 **Left,** by reading. `ONCE` with a new id of its own around such a command still gets `OOM`, which is true of that id.

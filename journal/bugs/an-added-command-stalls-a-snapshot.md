@@ -13,6 +13,7 @@
 An independent tester (a model) then found that 200 `APPEND`s to one value of 200 KB, in one pipeline, kept a follower hollow for 30 s.
 `BytesChanged` counted the value for each command, so the entry cost 40 MB. It now goes by the entry's set of keys. `TestAnEntryCostsEachChangedValueOnce` failed before that.
 Eight such loads on real nodes did not stall the old design again, so only that test shows the fix.
+An entry also ends once the values that its `APPEND`s name reach `EntryBytes`, which the scene `appends` requires.
 
 **Left.** An entry whose different values hold over 16 MiB still starts the snapshot again. Its changes would need several pieces, and so a cursor within an entry, which older nodes could not follow.
 `TestASnapshotPassesAnEntryThatLeavesMoreThanAMessage` is expected to fail.

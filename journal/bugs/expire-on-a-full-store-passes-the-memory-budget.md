@@ -10,4 +10,4 @@
 - **How often.** 2 of 2 runs. The control was right.
 - **Fix.** A key's first expiry gets `OOM` once the leader's reserve is spent too. Until then an operator can still set expiries to make room.
 - **What failed.** A step cannot read a gauge within its loop over a batch, so it reads that first.
-- **Test.** Only the finder's script shows it.
+- **Test.** The scene `full-memory`.

@@ -34,5 +34,6 @@ At first a receipt counted only against another incarnation of the payer's group
 
 - A transfer without an id that one end has wholly forgotten leaves no trace, but for `trust`'s count of parcels. Nor does one whose id has ended.
 - A credit that its payee forgot after the settle is listed, and not mended.
-- A group that `trust` takes back below level 56 computes as 0.5.0 did until all its nodes have reported. A lock of that time is listed, and stays.
+- A group that `trust` takes back below level 56 computes as 0.5.0 did until all its nodes have reported, and [takes no transfers meanwhile](old-disks-let-a-forgotten-settle-confirm-a-transfer.md). A lock of that time is listed, and stays.
+- [A repeat can get `NOFUNDS`.](a-forgotten-transfers-repeat-gets-nofunds.md)
 - If the payee's group was below level 56 at a credit, while the payer's was not, and that is then trusted with disks of just that moment, the credit is made twice.

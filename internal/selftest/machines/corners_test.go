@@ -1,6 +1,8 @@
 package machines
 
 import (
+	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -8,6 +10,7 @@ import (
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
 	"instep/internal/model/project"
+	"instep/internal/selftest/known"
 )
 
 // Each of these was a mistake of release 0.5.0.
@@ -29,6 +32,9 @@ func TestAMistakeWhereTwoFeaturesMeetFailsACheck(t *testing.T) {
 			"a restore passes an alarm":         {"Backup.tla", "UpToAlarm(ringing, TimeGiven(c, 3))", "TimeGiven(c, 3)", "TablesFollowTheLog"},
 			"a request passes an alarm's alarm": {"Agendas.tla", "THEN 0 ELSE 3", "THEN 0 ELSE 0", "TablesFollowTheLog"},
 		},
+		"recall-numbered.cfg": {
+			"a numbered repeat gets OOM": {"Intake.tla", `IF noRoom /\ r.body.op \notin IdOps THEN`, "IF noRoom THEN", "OwnIdsAreNotRefused"},
+		},
 		"restore.cfg": {
 			"no backup has a variable": {"Judging.tla", `"turns", "noteBytes"}`, `"turns"}`, "BackupsLeaveNothingOut"},
 		},
@@ -37,8 +43,14 @@ func TestAMistakeWhereTwoFeaturesMeetFailsACheck(t *testing.T) {
 	}
 }
 
-// requireTrue evaluates claims about a design, with the constants of a real node.
 func requireTrue(t *testing.T, design, definitions string, claims map[string]string) {
+	if wrong := untrue(t, design, definitions, claims); wrong != nil {
+		t.Error(wrong)
+	}
+}
+
+// untrue evaluates claims about a design, with the constants of a real node, and names the false ones.
+func untrue(t *testing.T, design, definitions string, claims map[string]string) (wrong error) {
 	loaded := must(lower.Open(must(project.Open(designs + design)).Production(nil)))
 	for name, claim := range claims {
 		e := must(loaded.Expr(name, `LET empty == MachineState(<<>>, <<>>, 5000)
@@ -46,10 +58,13 @@ func requireTrue(t *testing.T, design, definitions string, claims map[string]str
 			Do(s, words) == Using(<<s, Request(Head(words), Tail(words))>>, LAMBDA both : Performed(both[1], both[2]))
 			Then(s, words) == Do(s, words).state
 			`+definitions+` IN `+claim))
-		if got, err := eval.New(loaded.Design).Machine().Const(e); err != nil || got != value.True {
-			t.Errorf("it is not true that %s: %v", name, err)
+		if got, err := eval.New(loaded.Design).Machine().Const(e); err != nil {
+			t.Fatalf("whether %s: %v", name, err)
+		} else if got != value.True {
+			wrong = errors.Join(wrong, fmt.Errorf("it is not true that %s", name))
 		}
 	}
+	return wrong
 }
 
 func TestTheCornersOfIdsAndTransfers(t *testing.T) {
@@ -77,10 +92,12 @@ func TestTheCornersOfIdsAndTransfers(t *testing.T) {
 		"a transfer that may be tried again leaves another's id": `LET place == IdPlace(Request("transfer", Tail(Pay("{a}b", "1"))))
 			taken == [rich EXCEPT !.rows = place :> Then(empty, Add("x", "1")).rows[PlaceFor("x")], !.lacks = {"_room"}]
 			IN Do(taken, Pay("{a}b", "1")) = [state |-> taken, reply |-> OutOfMemory]`,
+		"only a number of seconds gets a margin, and only at its level": `LET Lasts(s, lifetime, ms) == Do(Later(Then(s, <<"once", "k", "x", lifetime, "incrby", "k", "1">>), ms), <<"outcome", "k", "x">>).reply # Null
+			IN Lasts(empty, "1", 3000) /\ ~Lasts(empty, "1", 3001) /\ ~Lasts(empty, "@6", 1001) /\ ~Lasts(Old(empty), "1", 1001)`,
 		"an id of 0.5.0 counts":  `Do(New(Then(Old(empty), Add("x", "1"))), Add("x", "1")).reply = Number(1)`,
 		"an id counts for 0.5.0": `Do(Old(Then(empty, Add("x", "1"))), Add("x", "1")).reply = Number(1)`,
 		"large replies go within two more lifetimes": `LET s == Then(larger, <<"once", "k", "z", "1", "getex", "k", "", "", "", "", "">>)
-			IN Cardinality(AlarmsOf(s)) = 3 /\ Using(s, LAMBDA before : Elapsed(before, 8001, 3)).rows = <<>>`,
+			IN Cardinality(AlarmsOf(s)) = 3 /\ Using(s, LAMBDA before : Elapsed(before, 5000 + 3 * 3000 + 1, 3)).rows = <<>>`,
 		"the payer's time ends no payee": `LET s == Then([Then(rich, <<"setex", "b", "9", "5">>) EXCEPT !.now = 99000], Pay("b", "1"))
 			IN Run1([s EXCEPT !.now = 5000, !.strings = ("b" :> "5") @@ @, !.rows = (ExpiryPlace("b") :> PackInt(14000)) @@ @]).strings["b"] = "6"`,
 		"a full group opens no account, until it has room": `LET s == Run1(New(Run1([paying EXCEPT !.lacks = LackingFor(LetterChore(0, <<>>, TRUE), Level)])))
@@ -93,7 +110,10 @@ func TestTheCornersOfIdsAndTransfers(t *testing.T) {
 		"a full group gives no receipt": `LET s == Run1(New(Run1([Then(paying, <<"set", "b", "0">>) EXCEPT !.lacks = {"_room"}])))
 			IN s.strings = [a |-> "100", b |-> "0"] /\ s.rows = <<>>`,
 		"a transfer that 0.5.0 has settled is not sent again": `Transit(Later(New(Run1(Old(Run1(paying)))), 5000)) = <<>>`,
-		"an echo does nothing for 0.5.0":                      `Using(Old(WithoutMessage(Later(paying, 5000), 1)), LAMBDA s : Run1(s) = WithoutMessage(s, 1))`,
+		"a forgotten settle of 0.5.0 confirms no open transfer": `\A stray \in {UnderWay(Run1(Then(Old(rich), Pay("b", "1"))))[1]}, open \in {New(Then(Old(rich), Pay("c", "1")))} :
+			LET Told(s) == Using(s, LAMBDA before : ResolvedTo(SelectSeq(Stepped(before, stray).effects, LAMBDA e : e.space = "replies")[1]))
+			IN Told(open) = Ok /\ Told(After(open, Reborn(open.rows, "later"))) = Unknown`,
+		"an echo does nothing for 0.5.0": `Using(Old(WithoutMessage(Later(paying, 5000), 1)), LAMBDA s : Run1(s) = WithoutMessage(s, 1))`,
 		"a late alarm sweeps later": `Using(large, LAMBDA s : LET after == After(s, Rung(s, Soonest(AlarmsOf(s))[2], 60000))
 			IN DOMAIN after.rows = DOMAIN s.rows /\ Soonest(AlarmsOf(after))[1] > s.now + 60000)`,
 		"a full group's look at an id marks the payee": `LET c == Request("transfer", Tail(Pay("b", "1"))) IN
@@ -104,6 +124,17 @@ func TestTheCornersOfIdsAndTransfers(t *testing.T) {
 		"a remembered list has its weight": `Remembered("id", List(<<Padding(12)>>), Level) > 4096`,
 		"SumOver takes many members":       `Design!SumOver(1..30000, LAMBDA i : 1) = 30000`,
 	})
+}
+
+func TestTheRepeatOfAForgottenTransferIsNotDenied(t *testing.T) {
+	t.Parallel()
+	wrong := untrue(t, "kv", `pay == <<"transfer", "a", "x", "60", "b", "60">>
+		credited == Using(Then(Then(empty, <<"set", "a", "100">>), pay), LAMBDA s : WithTransit(Delivered(s, 1).state, <<>>))
+		OfPayee(f, Key(_)) == [p \in {q \in DOMAIN f : ClusterSlot(Key(q)) = ClusterSlot("b")} |-> f[p]]
+		trusted == Using(credited, LAMBDA s : MachineState(OfPayee(s.strings, LAMBDA k : k), OfPayee(s.rows, Owner), s.now))`,
+		map[string]string{"the repeat of a credited transfer is not denied": `Using(trusted, LAMBDA s : s.strings # [b |-> "60"] \/
+			Do(After(s, Reborn(s.rows, "later")), pay).reply # Failure("NOFUNDS the account has less than that"))`})
+	known.Issue(t, "a-forgotten-transfers-repeat-gets-nofunds", wrong)
 }
 
 func TestTheBanksLargestCreditFreezesNoAccount(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"instep/internal/engine/sim"
 	"instep/internal/ops/resp"
 	"instep/runtime/declare"
+	"instep/runtime/node"
 )
 
 const (
@@ -49,8 +50,14 @@ type inbox struct {
 	seq      int64
 }
 
-func (b *inbox) give(order string, n int64) {
-	if body, takes := b.book.Request(order, n); takes {
+func newInbox(d *node.Design, res int) (*inbox, error) {
+	resource := d.Schema.Resources[res]
+	book, err := declare.NewOrderBook(d.Schema, resource, d.Declared.Ports[resource.Name].Orders)
+	return &inbox{book: book}, err
+}
+
+func (b *inbox) give(order string, n int64, lineage ...string) {
+	if body, takes := b.book.Request(order, n, lineage...); takes {
 		b.seq++
 		b.requests = append(b.requests, port.Request{Conn: 1, Seq: b.seq, Body: body})
 	}
@@ -115,9 +122,9 @@ func (a *advised) equip(cfg *host.Config) {
 		resource := d.Schema.Resources[res]
 		declared := d.Declared.Ports[resource.Name]
 		if d.Settings[res].Protocol == protocol.Orders {
-			book, err := declare.NewOrderBook(d.Schema, resource, declared.Orders)
-			h.inboxes[n.ID] = &inbox{book: book}
-			return h.inboxes[n.ID], err
+			box, err := newInbox(d, res)
+			h.inboxes[n.ID] = box
+			return box, err
 		}
 		codec, err := redis.NewCodec(d.Schema, resource, declared)
 		if err != nil {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/resp"
 )
 
 // cutOffLeader parts the only group's leader from the other hosts, until heal is called.
@@ -92,4 +94,42 @@ func (s Store) leadAgain(seed uint64) (string, error) {
 		return "the read was answered\n", nil
 	}
 	return "", errors.New("the first leader never led again")
+}
+
+// catchUpUnderAppends has a follower take a snapshot, while each pipeline of a client changes more than a message can hold.
+func (s Store) catchUpUnderAppends(seed uint64) (string, error) {
+	const keys = 20
+	r, err := s.startSteady(seed, deploy.HostLayout, 1, 2*ms)
+	if err != nil {
+		return "", err
+	}
+	r.Run(time.Second) // the level rises
+	leader, _ := r.leaderOf(0)
+	follower, c := r.Machines[(leader.Host+1)%len(r.Machines)], r.newCaller(leader.Client)
+	follower.Kill()
+	r.Run(3 * time.Second) // the leader keeps little log for a node that is dead
+	var pipeline []byte
+	for i := range 3 * keys { // and never more than its table's worth
+		c.await("SET", fmt.Sprint(i%keys), strings.Repeat("x", 900_000))
+	}
+	for i := range keys {
+		pipeline = resp.AppendCommand(pipeline, []string{"APPEND", fmt.Sprint(i), "a line"})
+	}
+	follower.Start()
+
+	began, wasHollow := r.Now(), false
+	for r.Err == nil && r.Now() < began+5*time.Second {
+		if len(c.calls) == 0 {
+			c.calls = slices.Repeat([]call{{then: func(string, time.Duration) {}}}, keys)
+			c.stream.Write(pipeline)
+			c.net.Flush()
+		}
+		r.Run(10 * ms)
+		isHollow := follower.Host != nil && fmt.Sprint(follower.Host.Nodes()[0].Vars["applied"]) == "-1"
+		if wasHollow && !isHollow {
+			return fmt.Sprintf("it caught up in %v\n", (r.Now() - began).Round(ms)), nil
+		}
+		wasHollow = isHollow
+	}
+	return "", cmp.Or(r.Err, fmt.Errorf("the follower has finished no snapshot: %s", r.describe()))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"instep/internal/engine/process/deploy"
@@ -67,6 +68,31 @@ func (s Store) slowClocks(seed uint64) (report string, _ error) {
 		report += said
 	}
 	return report, nil
+}
+
+// swayClock gives a command with a lifetime of 5 s to a leader whose clock is a little behind.
+// That clock is then as much ahead, and a repeat just before the end must not run.
+func swayClock(command string) func(Store, uint64) (string, error) {
+	return func(s Store, seed uint64) (string, error) {
+		const off = 450 * ms
+		r, err := s.startSteady(seed, deploy.HostLayout, 1, 2*ms)
+		if err != nil {
+			return "", err
+		}
+		r.Run(time.Second) // the level rises
+		leader, _ := r.leaderOf(0)
+		c := r.newCaller(leader.Client)
+		r.Machines[leader.Host].SetClockError(-off)
+		first := c.await(strings.Fields(command)...)
+		r.Machines[leader.Host].SetClockError(off)
+		r.Run(4800 * ms)
+		second := c.await(strings.Fields(command)...)
+		said := fmt.Sprintf("%s gets %q, and 4.8 s later %q\n", command, first, second)
+		if got := first + second; r.Err == nil && got != ":1:1" && got != "+OK_" {
+			return "", errors.New(said)
+		}
+		return said, r.Err
+	}
 }
 
 // await sends a command, and gives its reply.

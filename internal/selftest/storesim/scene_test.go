@@ -1,10 +1,12 @@
 package storesim_test
 
 import (
+	"bytes"
 	"os/exec"
 	"strconv"
 	"testing"
 
+	"instep/internal/selftest/known"
 	"instep/internal/selftest/storeplant"
 )
 
@@ -16,6 +18,7 @@ func TestScenes(t *testing.T) {
 		"rest-when-busy", "deposed-leader", "lead-again", "slow-elections", "failovers", "unsure-majority",
 		"slow-writes", "slow-failover", "thin-link", "full-links",
 		"busy-trouble", "busy-kill", "busy-faults", "wrong-clocks", "slow-clocks",
+		"swaying-id", "stuck-payer", "old-disks", "full-memory", "appends",
 		"slow-writes", "slow-failover", "thin-link", "short-absence", "full-links",
 		"delay", "loss", "slow-disk", "no-clients", "drain-two", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
@@ -23,6 +26,14 @@ func TestScenes(t *testing.T) {
 			play(t, binary, scene)
 		})
 	}
+	t.Run("swaying-lease", func(t *testing.T) {
+		t.Parallel()
+		said, err := exec.CommandContext(t.Context(), binary, "-scene", "swaying-lease").CombinedOutput()
+		if err != nil && !bytes.Contains(said, []byte(`SET k holder NX EX 5 gets "+OK", and 4.8 s later "+OK"`)) {
+			t.Fatalf("%v: %s", err, said)
+		}
+		known.Issue(t, "a-swaying-clock-ends-a-lifetime-early", err)
+	})
 }
 
 func play(t *testing.T, binary, scene string) {

@@ -66,7 +66,9 @@ type run struct {
 	made, sessions int
 	over           bool
 	moveOdds       int // a node is ordered to hand over at one in so many ticks, or never if it is 0
-	working        int // clients that may have attempts which are not recorded yet
+	// inboxes, unless it is nil, has each node's port for a scene's own orders.
+	inboxes map[int]*inbox
+	working int // clients that may have attempts which are not recorded yet
 }
 
 // Run runs one seed. The hosts log to log.
@@ -222,7 +224,11 @@ func onlyDeletions(checked *verify.Result) bool {
 func (r *run) frontends(d *node.Design, cfg *host.Config) func(deploy.Node, int) (port.Frontend, error) {
 	var router *redis.Router
 	return func(n deploy.Node, res int) (port.Frontend, error) {
-		if d.Settings[res].Protocol == "orders" {
+		if isOrders := d.Settings[res].Protocol == "orders"; isOrders && r.inboxes != nil {
+			box, err := newInbox(d, res)
+			r.inboxes[n.ID] = box
+			return box, err
+		} else if isOrders {
 			return trial.NewMover(d, res, r.Rand, func() int { return r.moveOdds })
 		}
 		if router == nil {

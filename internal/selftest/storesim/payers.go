@@ -1,0 +1,152 @@
+package storesim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/sim"
+	"instep/runtime/declare"
+)
+
+// machinesOf gives those of a group's nodes.
+func (r *run) machinesOf(group int) (machines []*sim.Machine) {
+	for _, n := range r.file.Group(group) {
+		machines = append(machines, r.Machines[n.Host])
+	}
+	return machines
+}
+
+func (r *run) pauseGroup(group int, paused bool) {
+	for _, m := range r.machinesOf(group) {
+		m.Pause(paused)
+	}
+}
+
+// callLeader waits until a group serves, and connects to its leader.
+func (r *run) callLeader(group int) *caller {
+	r.Until(recoveryTime, func() bool { _, term := r.leaderOf(group); return term > 0 })
+	leader, _ := r.leaderOf(group)
+	return r.newCaller(leader.Client)
+}
+
+// accounts gives a key in each group.
+func (r *run) accounts() (keys []string) {
+	for group := range r.file.Groups {
+		keys = append(keys, r.newTag(group).name)
+	}
+	return keys
+}
+
+func transfer(from, id, to, amount string) []string {
+	return []string{"FCALL", "transfer", "1", from, id, "600", to, amount}
+}
+
+// readStuckPayer fails if a payer's covered debits wait for its reader, while one payee's group is paused.
+// Once that group is back, the reader must get its turn among debits that overlap.
+func (s Store) readStuckPayer(seed uint64) (string, error) {
+	r, err := s.startSteady(seed, deploy.NodeLayout, 3, 2*ms)
+	if err != nil {
+		return "", err
+	}
+	r.Run(time.Second) // the level rises
+	key, payer, reader := r.accounts(), r.callLeader(0), r.callLeader(0)
+	payer.await("SET", key[0], "1000000")
+	r.pauseGroup(1, true)
+	payer.call(transfer(key[0], "stuck", key[1], "1"), func(string, time.Duration) {})
+	r.Run(2 * time.Second)
+
+	var lastRead string
+	var read func(string, time.Duration)
+	read = func(reply string, _ time.Duration) {
+		lastRead = reply
+		reader.call([]string{"GET", key[0]}, read)
+	}
+	read("", 0)
+	var slowest time.Duration
+	for i := range 2000 {
+		r.Run(2 * ms)
+		payer.call(transfer(key[0], fmt.Sprint(i), key[2], "1"), func(reply string, took time.Duration) {
+			if slowest = max(slowest, took); reply != "+OK" {
+				err = fmt.Errorf("a covered debit got %q", reply)
+			}
+		})
+		if i == 1000 {
+			r.pauseGroup(1, false)
+		}
+	}
+	if err = cmp.Or(r.Err, err); err == nil && (slowest > 200*ms || !strings.HasPrefix(lastRead, "$")) {
+		err = errors.New("debits and reads do not take turns")
+	}
+	return fmt.Sprintf("the slowest debit took %v, and the last read got %q\n", slowest.Round(ms), lastRead), err
+}
+
+// trustOldDisks takes a bare majority of a payer's group back to disks of release 0.5.0's level, with a settle left over.
+// That must not confirm a new transfer, and transfers must go on once the other nodes are back.
+func (s Store) trustOldDisks(seed uint64) (string, error) {
+	const oldLevel, eraTerm = 48, (10000*10000 + 1) * 100000
+	r, err := s.startWith(seed, deploy.NodeLayout, 3, 2*ms, map[int]*inbox{})
+	if err != nil {
+		return "", err
+	}
+	r.Run(time.Second) // the level rises
+	key, nodes, machines := r.accounts(), r.file.Group(0), r.machinesOf(0)
+	majority := machines[:len(machines)/2+1]
+	r.callLeader(0).await("SET", key[0], "100")
+	r.callLeader(1).await("SET", key[1], "text")
+	for _, n := range nodes {
+		r.inboxes[n.ID].give(declare.Limit, oldLevel)
+	}
+	r.Run(2 * time.Second)
+	var copies []map[string][]byte
+	for _, m := range machines {
+		m.Kill()
+		copies = append(copies, m.Disk.Copy())
+	}
+
+	for _, m := range majority {
+		m.Start()
+	}
+	payee, _ := r.leaderOf(2)
+	applied := func() any { return r.Machines[payee.Host].Host.Nodes()[0].Vars["applied"] }
+	payer, before := r.callLeader(0), applied()
+	payer.call(transfer(key[0], "old", key[2], "10"), func(string, time.Duration) {})
+	if !r.Until(time.Second, func() bool { return applied() != before }) {
+		return "", cmp.Or(r.Err, errors.New("a group that was never trusted sends no credit at the old level"))
+	}
+	for i, m := range majority {
+		m.Kill()
+		m.Disk.Restore(copies[i])
+	}
+	if got := r.callLeader(2).await("GET", key[2]); got != "$10" {
+		return "", fmt.Errorf("the first payee has %q", got)
+	}
+	r.pauseGroup(1, true)
+	r.pauseGroup(2, true)
+	for _, m := range majority {
+		m.Start()
+	}
+	r.Run(time.Second)
+	for _, n := range nodes[:len(majority)] {
+		r.inboxes[n.ID].give(declare.Trust, eraTerm, "an incarnation")
+	}
+	r.Run(2 * time.Second)
+
+	var first string
+	payer, doomed := r.callLeader(0), transfer(key[0], "new", key[1], "100")
+	payer.call(doomed, func(reply string, _ time.Duration) { first = reply })
+	r.Run(10 * ms)
+	r.pauseGroup(2, false)
+	r.Run(2 * time.Second)
+	r.pauseGroup(1, false)
+	r.StartAll()
+	r.Run(5 * time.Second)
+	last := r.callLeader(0).await(transfer(key[0], "later", key[2], "1")...)
+	if r.Err == nil && (!strings.HasPrefix(first, "-ERR outcome unknown") || last != "+OK") {
+		r.Err = errors.New("one of these replies is wrong")
+	}
+	return fmt.Sprintf("a transfer to a paused group got %q, and one with all nodes back %q\n", first, last), r.Err
+}
