@@ -62,6 +62,7 @@ InstalledALock == \E n \in Node : LogBase(log'[n]) > applied[n] /\ LocksAmong(DO
 
 TurnsWereTaken == \E n \in Node : Len(deferred[n]) = 2 /\ deferred[n][2].body.op = "lock" /\ Cardinality(halted[n]) = 2
 WaitEnded == \E n \in Node : \E r \in clients[n].replies : r.body = StillLocked
+LockWithheld == \E n \in Node : \E r \in clients[n].replies : r.body = NotYetFixed
 
 LockMenu(c, i) == IF c % 2 = 1 THEN <<{"lock"}, {"lock", "get"}>>[i] ELSE <<{"get", "set"}, {}>>[i]
 LockoutMenu(c, i) == <<{"session"}, {"lock far"}, {"set once", "next set"}>>[i]
