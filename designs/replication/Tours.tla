@@ -373,6 +373,7 @@ Poking == Asking(<<"poke">>)
 FixTours == {Prepared(stops, <<>>) : stops \in {
     Founded \o <<Poking, Asking(<<"incr">>), Limiting(0), Poking>>,
     <<Trusting(<<1, 2>>, <<"1">>), Batching(Piping(<<"get", "poke">>))>>,
-    <<Electing(1), Poking>>, <<Parted({}, Electing(1)), BeatOfAll, Poking>>}}
-    \cup {Prepared(Founded, <<Asking(<<"poke", "incr">>)>>)}
+    <<Electing(1), Poking>>,
+    Founded \o <<Reaching, BeatOfAll, BeatOfAll, Poking>>}}
+    \cup {Tour(<<>>, <<Asking(<<"incr">>)>>)}
 =============================================================================
