@@ -64,7 +64,7 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
         \* The requests that wait for each token.
         promised = <<>>,    \* @type: Bytes -> Seq({conn: Int, seq: Int, key: Bytes, marks: Set(Bytes)});
         \* The key of each token that has been waited for in vain and has no reply yet, and how many such each key has.
-        stuckTokens = <<>>, \* @type: Bytes -> Bytes;
+        stuckTokens = <<>>, \* @type: Bytes -> {key: Bytes};
         stuckKeys = <<>>,   \* @type: Bytes -> Int;
 
         \* The tokens and the deferred requests that were there a period ago, and the requests that wait no longer.
@@ -184,7 +184,7 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
 
     macro Unstick(token) {
         if (token \in DOMAIN stuckTokens) {
-            with (key = stuckTokens[token]) { CountDown(stuckKeys, key); };
+            with (key = stuckTokens[token].key) { CountDown(stuckKeys, key); };
             stuckTokens := Remove(stuckTokens, token);
         };
     }
@@ -192,7 +192,7 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
     macro BreakPromise(token) {
         Unstick(token);
         with (key = promised[token][1].key) {
-            stuckTokens := (token :> key) @@ stuckTokens;
+            stuckTokens := (token :> [key |-> key]) @@ stuckTokens;
             CountUp(stuckKeys, key);
         };
         Fulfil(token, Unknown);
