@@ -195,11 +195,20 @@ func TestATrustWithoutTheLastCopyWarnsAndLeavesIt(t *testing.T) {
 	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
 	f.instep("resize").ends(0)
 
-	f.start("m1")
-	f.eventually("m1 has heard of the repair", func() bool { return len(f.open("m1").NodesOf("m1")) == 0 })
-	f.rebootM1()
-	files, _ := filepath.Glob(filepath.Join(f.keptFolder(), "*"))
-	if !slices.ContainsFunc(files, func(name string) bool {
+	// The resize has forgotten m1, which is turned away when it returns, and deletes nothing.
+	returned := f.start("m1")
+	f.eventually("m1 has ended", func() bool {
+		select {
+		case <-returned.exited:
+			return true
+		default:
+			return false
+		}
+	})
+	f.requireSaid(returned.said.String(), "removed")
+	files, _ := filepath.Glob(filepath.Join(f.open("m1").DataDir(0), "*"))
+	kept, _ := filepath.Glob(filepath.Join(f.keptFolder(), "*"))
+	if files = append(files, kept...); !slices.ContainsFunc(files, func(name string) bool {
 		content, _ := os.ReadFile(name)
 		return strings.Contains(string(content), value)
 	}) {
