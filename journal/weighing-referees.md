@@ -30,7 +30,7 @@ With two machines, the death of one stops the other's writes.
 
 ## What the model leaves out
 
-Its referees keep their disks, and none comes back after it has been replaced.
+Its referees keep their disks, which [hid a bug](bugs/a-referees-old-disk-vouches-for-an-old-disk.md), and none comes back after it has been replaced.
 Disks from before any referee had heard of the node were left out at first, and [broke the rule](bugs/a-first-disk-passes-while-former-referees-are-silent.md).
 
 ## What no rule can see

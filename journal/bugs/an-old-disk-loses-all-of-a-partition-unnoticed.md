@@ -11,3 +11,6 @@ At first that held only for a group of one node that was not embedded, and a ref
 
 **Tests.** `TestALoneNodeConfirmsOnlyWhatARefereeHasHeardOf`, and `TestANodeOfTwoConfirmsOnlyWhatARefereeHasHeardOf`, which was expected to fail before. `TestOutputsWaitUntilHalfOfTheRefereesHaveTheirFlush` has the count.
 No test runs embedded hosts through this, or cuts a referee's power before its flush.
+
+**A script that this stops.** The finder's script for [a checker that samples](a-sampling-checker-passes-five-seconds-of-split-brain.md) cuts the third of three machines off, and then asks that machine's node to write. It now gets no reply, which is the fix.
+With the two connected nodes in its place, or with `old_disks = 0`, the script ran to its end and was right, once each.

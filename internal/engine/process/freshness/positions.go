@@ -52,7 +52,7 @@ type Question struct {
 type Position struct {
 	// Flushed is the host's last report, or nil if the referee has none.
 	Flushed *record.Receipt `json:"flushed"`
-	// Booted says that the referee's own disk has been accepted.
+	// Booted says that the referee's own disk has been accepted, and that Flushed cannot have gone back with it.
 	Booted bool `json:"booted"`
 	// Contested says that it has noted a start since the last report.
 	Contested bool `json:"contested,omitempty"`
@@ -72,8 +72,18 @@ type Referee struct {
 	latest map[Seat]io.ReadWriter // of each host's streams
 }
 
-func (r *Referee) file(of Seat) string {
-	return r.onDisk(fmt.Sprintf(".heard-%d.%d", of.Host, of.Generation))
+func heardSuffix(of Seat) string { return fmt.Sprintf(".heard-%d.%d", of.Host, of.Generation) }
+
+func (r *Referee) file(of Seat) string { return r.onDisk(heardSuffix(of)) }
+
+// twin has the last report too, in memory. The file is no part of the referee's log, so nothing else shows that it has not gone back.
+func (r *Referee) twin(of Seat) string { return r.inMemory(heardSuffix(of)) }
+
+// isCurrent reports whether a stored position is known to be the last that the referee was told.
+func (r *Referee) isCurrent(of Seat, stored *record.Receipt) bool {
+	content, _ := os.ReadFile(r.twin(of)) // without it, nothing is known
+	last := record.ReadReceipt(content)
+	return stored == nil && last == nil || stored != nil && last != nil && *stored == *last
 }
 
 // Keep stores each report of a stream in the place of the last, until the stream fails, the host
@@ -83,6 +93,9 @@ func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) err
 	if err != nil {
 		return err
 	}
+	// A referee without room for the twin only counts for less.
+	twin, _ := os.OpenFile(r.twin(of), os.O_WRONLY|os.O_CREATE, 0o600)
+	defer func() { _ = twin.Close() }()
 	r.mu.Lock()
 	if r.latest == nil {
 		r.latest = map[Seat]io.ReadWriter{}
@@ -98,6 +111,7 @@ func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) err
 		r.mu.Lock()
 		isLatest := r.latest[of] == stream
 		if isLatest {
+			_, _ = twin.WriteAt(report, 0)
 			_, err = f.WriteAt(report, 0)
 		}
 		r.mu.Unlock()
@@ -149,6 +163,7 @@ func (r *Referee) Position(_ context.Context, of Question) (Position, error) {
 	} else if err == nil && of.Note && !p.Contested {
 		err = r.contest(of.Seat)
 	}
+	p.Booted = p.Booted && r.isCurrent(of.Seat, p.Flushed)
 	return p, err
 }
 

@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"crypto/rand"
 	"errors"
 	"net"
 	"os"
@@ -87,6 +88,36 @@ func TestANotedStartContestsAReportUntilTheNext(t *testing.T) {
 		}
 	}
 	noError(t, errors.Join(own.Close(), <-kept))
+}
+
+func TestAPositionThatMayHaveGoneBackDoesNotStandForASilentReferees(t *testing.T) {
+	referee, seat := newReferee(t), Seat{Host: 1}
+	referee.Machine.ID = rand.Text()
+	noError(t, referee.Machine.PrepareWitnesses())
+	t.Cleanup(func() { noError(t, os.RemoveAll(referee.Machine.WitnessDir())) })
+	referee.Booted.Store(true)
+	tell := func(position int64) {
+		own, theirs := net.Pipe()
+		kept := make(chan error)
+		go func() { kept <- referee.Keep(seat, theirs, func() bool { return true }) }()
+		noError(t, errors.Join(send(own, &record.Receipt{Place: record.Place{Position: position}}), own.Close(), <-kept))
+	}
+	expect := func(when string, isCurrent bool) {
+		if p, err := referee.Position(t.Context(), Question{Seat: seat, Note: true}); err != nil || p.Flushed == nil || p.Booted != isCurrent {
+			t.Errorf("%s it answers %+v, %v", when, p, err)
+		}
+	}
+	tell(1)
+	snapshot, err := os.ReadFile(referee.file(seat))
+	tell(2)
+	expect("once it has been told", true)
+	expect("once it has noted a start", true)
+	noError(t, errors.Join(err, os.WriteFile(referee.file(seat), snapshot, 0o600)))
+	expect("on an old disk", false)
+	noError(t, errors.Join(os.RemoveAll(referee.Machine.WitnessDir()), referee.Machine.PrepareWitnesses()))
+	expect("after a reboot", false)
+	tell(3)
+	expect("once it has been told again", true)
 }
 
 func TestOutputsWaitUntilHalfOfTheRefereesHaveTheirFlush(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 type Testimony struct {
 	Knows   bool // it has kept a position
 	Refutes bool // the log lacks that
-	Booted  bool // its own disk has been accepted
+	Booted  bool // its own disk has been accepted, and its position cannot have gone back
 	// Contests says that it has answered a start that IsNoted since it was last told a position. That may have been on another computer.
 	Contests bool
 	// Disputes says that its settings let disks go back.
