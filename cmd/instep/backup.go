@@ -78,7 +78,7 @@ type restoreCmd struct {
 	File string `path:"" arg:"" help:"A backup, or a file in its format."`
 	transferFlags
 	Migrations []string `placeholder:"NAME" help:"The migrations with forward or drop that the file's data has been through, in order, if the file does not say."`
-	From       []string `path:"" sep:"none" placeholder:"DESIGN" help:"The design that the file was taken from, if the file does not give the shapes of its tables."`
+	From       []string `path:"" sep:"none" placeholder:"DESIGN" help:"The design that the file was taken from, if the file does not describe its tables."`
 }
 
 func (*restoreCmd) Help() string {
@@ -96,7 +96,7 @@ func (c *restoreCmd) Run(ctx context.Context, out *Output) error {
 		return errors.New("the cluster's design declares a backup, but no restore; see docs/backups.md")
 	}
 	options.Stated = c.Migrations
-	if options.StatedTables, err = cluster.ShapesOf(c.From); err != nil {
+	if options.StatedTables, options.StatedDeclared, err = cluster.TablesOf(c.From); err != nil {
 		return err
 	}
 	result, err := deploy.AsOperator(c.File, func() (backup.Result, error) { return backup.Restore(ctx, c.File, options) })

@@ -21,12 +21,13 @@ func pack(words ...string) string {
 
 // fileWith has the string a, and a row or a message of that key. Its table "t" has the shape "old".
 func fileWith(t *testing.T, row, message string) string {
-	return shapedFile(t, map[string]string{"t": "old"}, row, message)
+	return shapedFile(t, header{Tables: map[string]string{"t": "old"}}, row, message)
 }
 
-func shapedFile(t *testing.T, tables map[string]string, row, message string) string {
+func shapedFile(t *testing.T, h header, row, message string) string {
 	name := filepath.Join(t.TempDir(), "backup")
-	w, err := create(name, header{Tables: tables, Created: time.Now()})
+	h.Created = time.Now()
+	w, err := create(name, h)
 	must(t, err)
 	w.time = time.Now().UnixMilli()
 	defer w.discard()
@@ -92,7 +93,8 @@ func TestAClusterLearnsTheShapeOfRowsThatItHasNoTableFor(t *testing.T) {
 	var kept map[string]string
 	cluster.Abilities = &Abilities{Rows: true}
 	cluster.KeepTables = func(shapes map[string]string) error { kept = shapes; return nil }
-	_, err := Restore(t.Context(), fileWith(t, pack(pack("t", "a"), "1"), ""), cluster.Options)
+	leftOver := header{Tables: map[string]string{"t": "old"}, Declared: []string{}}
+	_, err := Restore(t.Context(), shapedFile(t, leftOver, pack(pack("t", "a"), "1"), ""), cluster.Options)
 	if must(t, err); !maps.Equal(kept, map[string]string{"t": "old"}) {
 		t.Errorf("it has learnt %v", kept)
 	}

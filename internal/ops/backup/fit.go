@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"instep/internal/front/diag"
 )
 
 // releasedShapes are those of the store's and the bank's tables in release 0.5.0, whose files give none.
@@ -12,6 +15,11 @@ var releasedShapes = map[string]string{
 	"q": `(STRING \X Int) -> Seq(STRING)`,
 	"a": `STRING -> [balance: Int, credit: Int, held: Int]`,
 	"h": `(STRING \X STRING) -> [amount: Int, to: STRING]`,
+}
+
+// IsDisposable reports whether a table is that of the store's vouchers, which a store without it does not miss.
+func IsDisposable(table, shape string) bool {
+	return table == "v" && shape == `(STRING \X STRING) -> [run: Int, sent: Seq(STRING)]`
 }
 
 // completeShapes adds those that the file does not give. If the operator has stated none, it is taken for a stock design's.
@@ -50,6 +58,28 @@ func (r *reader) requireFit(o Options) error {
 				"    hint: name the design that it was taken from, with --from DESIGN", table, now)
 		default:
 			return fmt.Errorf("the file's table %q has the shape %s, and the cluster would read it as %s"+hint, table, was, now)
+		}
+	}
+	return r.requireTables(o)
+}
+
+// requireTables refuses a file with rows that its own design has read, and that the cluster's would not.
+func (r *reader) requireTables(o Options) error {
+	declared, hint := r.Declared, "restore it into a cluster of the design that it was taken from"
+	if declared == nil {
+		declared = o.StatedDeclared
+	}
+	if declared == nil {
+		declared, hint = slices.Sorted(maps.Keys(r.contents.Rows)), hint+"; if that had no such table either, name it with --from DESIGN"
+	}
+	for _, table := range declared {
+		rows := fmt.Sprintf("%s of the table %q", diag.Count(r.contents.Rows[table], "row"), table)
+		switch {
+		case r.contents.Rows[table] == 0 || strings.HasPrefix(table, "_") || IsDisposable(table, r.Tables[table]):
+		case !slices.Contains(o.Declared, table):
+			return fmt.Errorf("the file has %s, which the cluster's design does not know\n    hint: %s", rows, hint)
+		case o.InUpgrade && o.Tables[table] != releasedShapes[table]: // every version with rows has those
+			return fmt.Errorf("the file has %s, and an upgrade of the cluster must be finished or reversed first: %w", rows, ErrUnavailable)
 		}
 	}
 	return nil

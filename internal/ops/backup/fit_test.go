@@ -25,11 +25,55 @@ func TestAFileWithoutShapesNeedsItsDesignUnlessThatIsAStockOne(t *testing.T) {
 		"a design without the table": {"a", releasedShapes["a"], shapes{"t": "new"}, asks},
 		"the bank":                   {"a", releasedShapes["a"], nil, ""},
 		"the bank with a new field":  {"a", "new", nil, asks},
-		"rows of no table":           {"t", "", nil, ""},
 	} {
 		cluster := newFakeCluster(t)
 		cluster.Abilities, cluster.Tables, cluster.StatedTables = &Abilities{Rows: true}, shapes{c.table: c.read}, c.stated
-		_, err := Restore(t.Context(), shapedFile(t, nil, pack(pack(c.table, "a"), "1"), ""), cluster.Options)
+		cluster.Declared = []string{c.table}
+		_, err := Restore(t.Context(), shapedFile(t, header{}, pack(pack(c.table, "a"), "1"), ""), cluster.Options)
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: want %q, but got %v", name, c.refusal, err)
+		} else if err != nil {
+			cluster.requireServes(t)
+		}
+	}
+}
+
+func TestRowsOfATableThatTheDesignLacksAreRefusedUnlessTheyWereLeftOver(t *testing.T) {
+	t.Parallel()
+	p, err := project.Open("../../../designs/kv")
+	must(t, err)
+	store, err := build.Layouts(build.Options{Project: p})
+	must(t, err)
+	const lacks = "which the cluster's design does not know"
+	only := func(table, shape string) header {
+		return header{Tables: map[string]string{table: shape}, Declared: []string{table}}
+	}
+	for name, c := range map[string]struct {
+		table     string
+		file      header
+		stated    []string
+		inUpgrade bool
+		refusal   string
+	}{
+		"a table that both have":    {table: "t", file: only("t", "old")},
+		"the same in an upgrade":    {table: "t", file: only("t", "old"), inUpgrade: true, refusal: "must be finished"},
+		"the store's in an upgrade": {table: "q", file: only("q", store["q"].Text), inUpgrade: true},
+		"a table of the file's":     {table: "b", file: only("b", "old"), refusal: lacks},
+		"one that the cluster had":  {table: "gone", file: only("gone", "old"), refusal: lacks},
+		"against the file's word":   {table: "b", file: only("b", "old"), stated: []string{}, refusal: lacks},
+		"rows that were left over":  {table: "b", file: header{Declared: []string{}}},
+		"a file of 0.5.0":           {table: "b", refusal: "--from DESIGN"},
+		"the same with its design":  {table: "b", stated: []string{"b"}, refusal: lacks},
+		"the same, left over":       {table: "b", stated: []string{}},
+		"the library's rows":        {table: "_i"},
+		"the store's vouchers":      {table: "v", file: only("v", store["v"].Text)},
+		"another table of its name": {table: "v", file: only("v", "old"), refusal: lacks},
+	} {
+		cluster := newFakeCluster(t)
+		cluster.Abilities, cluster.Tables = &Abilities{Rows: true}, map[string]string{"t": "old", "gone": "old", "q": store["q"].Text}
+		cluster.Declared, cluster.StatedDeclared, cluster.InUpgrade = []string{"q", "t"}, c.stated, c.inUpgrade
+		cluster.KeepTables = func(map[string]string) error { return nil }
+		_, err := Restore(t.Context(), shapedFile(t, c.file, pack(pack(c.table, "a"), "1"), ""), cluster.Options)
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%s: want %q, but got %v", name, c.refusal, err)
 		} else if err != nil {

@@ -55,6 +55,8 @@ type header struct {
 	Migrations []string `json:"migrations,omitzero"`
 	// Tables gives the shape of each table's rows, as far as that is known.
 	Tables map[string]string `json:"tables,omitempty"`
+	// Declared names the tables of the cluster's design. Other rows are left over from another. It is nil if that is not known.
+	Declared []string `json:"declared,omitzero"`
 }
 
 // part begins the records of one group. A restore does not need its fields.

@@ -35,11 +35,13 @@ type Options struct {
 	// Stated is the migrations that a file's data has been through, by the operator's word. It is nil without that.
 	Stated []string
 	// Abilities says what the cluster's design can take, and Tables gives the shape of each table that it has or had.
-	// They are nil if that is not known.
+	// Declared names those that it has. They are nil if that is not known.
 	Abilities *Abilities
 	Tables    map[string]string
-	// StatedTables gives the shapes of a file's rows, by the operator's word.
-	StatedTables map[string]string
+	Declared  []string
+	// StatedTables gives the shapes of a file's rows, and StatedDeclared the tables of its design, by the operator's word.
+	StatedTables   map[string]string
+	StatedDeclared []string
 	// ClaimsTime says that the hosts take a time with a claim. UndatedMessages says that a group would run a file's messages in 1970.
 	ClaimsTime, UndatedMessages bool
 	// InUpgrade says that some replicas may know less than Abilities says.

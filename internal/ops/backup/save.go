@@ -53,7 +53,7 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	h := header{Created: time.Now().UTC(), OneMoment: o.Holds, Migrations: migrations, Tables: o.Tables}
+	h := header{Created: time.Now().UTC(), OneMoment: o.Holds, Migrations: migrations, Tables: o.Tables, Declared: o.Declared}
 	var total int64
 	for _, s := range states {
 		total += s.keys

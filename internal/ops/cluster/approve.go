@@ -83,6 +83,11 @@ func (f *Folder) approveRestart(ctx context.Context, o Options, built *build.Res
 		if err := f.keepMeaning(source, target, true); err != nil {
 			return nil, err
 		}
+		if o.isReversal && source.Schema.Level == target.Schema.Level { // or else the hosts refuse a level that is in use
+			if err := keepTables(nil, source, target, true); err != nil {
+				return nil, err
+			}
+		}
 		if o.Build.Unchecked {
 			if err := o.requireOwnParts(source, target); err != nil {
 				return nil, err

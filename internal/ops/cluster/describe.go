@@ -32,12 +32,13 @@ func (f *Folder) DescribeData(ctx context.Context, report *admin.Report, o *back
 	}
 	abilities, abilitiesErr := v.abilities()
 	tables, tablesErr := f.shapesUnder(v)
+	declared, declaredErr := addNames(v.Project, v.Lib, []string{})
 	sessions, sessionsErr := v.levelOf(sessionEdition)
 	fixes, fixesErr := v.levelOf(fixEdition)
-	if err := errors.Join(abilitiesErr, tablesErr, sessionsErr, fixesErr); err != nil {
+	if err := errors.Join(abilitiesErr, tablesErr, declaredErr, sessionsErr, fixesErr); err != nil {
 		return err
 	}
-	o.Abilities, o.Tables = &abilities[v.Schema.Level], tables
+	o.Abilities, o.Tables, o.Declared = &abilities[v.Schema.Level], tables, declared
 	o.UndatedMessages, o.InUpgrade = v.IsOnLibrary() && fixes == never, f.Status(ctx).isInUpgrade(v, sessions)
 	o.KeepTables = func(shapes map[string]string) error {
 		_, err := deploy.AsUser(func() (any, error) { return nil, f.noteShapes(shapes) })

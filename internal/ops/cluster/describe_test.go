@@ -21,7 +21,8 @@ func TestAFolderThatMissedAnUpgradeLearnsWhatTheDataMeans(t *testing.T) {
 	earlier := must(Open(copied))
 	var told backup.Options
 	succeed(t, earlier.DescribeData(t.Context(), must(earlier.AnyReport(t.Context())), &told))
-	if told.Tables["t"] != "STRING -> [count: Int]" || !slices.Contains(told.Abilities.AlarmOps, "due") || told.UndatedMessages || told.InUpgrade {
+	if told.Tables["t"] != "STRING -> [count: Int]" || !slices.Equal(told.Declared, []string{"a", "t"}) ||
+		!slices.Contains(told.Abilities.AlarmOps, "due") || told.UndatedMessages || told.InUpgrade {
 		t.Errorf("it has told %+v", told)
 	}
 

@@ -53,22 +53,31 @@ func (f *Folder) shapesUnder(running *version) (map[string]string, error) {
 	return shapes, addShapes(running.Project, running.Lib, shapes)
 }
 
-// ShapesOf gives the shapes of the tables that some designs have. A cluster's copy of one also knows those of its earlier versions.
-func ShapesOf(designs []string) (map[string]string, error) {
-	shapes := map[string]string{}
+// TablesOf gives the shapes and the names of the tables that some designs have. A cluster's copy of one also knows the shapes
+// of its earlier versions. The names are nil only without a design.
+func TablesOf(designs []string) (shapes map[string]string, names []string, err error) {
+	shapes = map[string]string{}
 	for _, dir := range designs {
-		_, err := deploy.AsOperator(dir, func() (any, error) {
+		names, err = deploy.AsOperator(dir, func() ([]string, error) {
 			p, err := project.Open(dir)
 			if err != nil {
 				return nil, err
+			} else if err := addShapes(p, nil, shapes); err != nil {
+				return nil, err
 			}
-			return nil, addShapes(p, nil, shapes)
+			return addNames(p, nil, append([]string{}, names...))
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return shapes, nil
+	return shapes, names, nil
+}
+
+// addNames appends those of a design's own tables.
+func addNames(p *project.Project, lib, names []string) ([]string, error) {
+	layouts, err := build.Layouts(build.Options{Project: p, Lib: lib})
+	return append(names, slices.Sorted(maps.Keys(layouts))...), err
 }
 
 // addShapes adds those that a design's folder has kept, and then the design's own.

@@ -133,6 +133,8 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 	if converts {
 		if err := f.requireFit(source, target, o.Stop); err != nil {
 			return nil, errors.Join(err, f.doubtAboutData(s, target))
+		} else if err := keepTables(s, source, target, o.Build.Project == nil); err != nil {
+			return nil, err
 		} else if err := f.requireKnownSettings(ctx, target); err != nil {
 			return nil, err
 		} else if landings, err = landingsBetween(source, target); err != nil {
@@ -141,6 +143,7 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 	}
 	if o.Build.Project != nil {
 		o.noteWayBack(source.Schema, target.Schema)
+		o.noteNewTables(source, target)
 	}
 	if !o.Build.Unchecked && converts {
 		result.Checks, err = f.approve(ctx, source, target, o)
