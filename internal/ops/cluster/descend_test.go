@@ -17,6 +17,7 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
 	"instep/internal/ops/backup"
+	"instep/internal/selftest/known"
 )
 
 // tipMachine has PAY, which sends a message. With some NewCommands it also has TIP, which sends another, LATER,
@@ -175,6 +176,21 @@ func TestARefusedReversalDoesNotStopTime(t *testing.T) {
 	requireRefusal(t, err, "would lose data")
 	expect(t, client, "pexpire quote 1", "1")
 	eventually(t, "the key expired", func() bool { return client.Get(t.Context(), "quote").Err() == redis.Nil })
+}
+
+func TestAReadOfTheTimeLeavesTheWayBackOpen(t *testing.T) {
+	t.Parallel()
+	f, o := upStore(t, deploy.Plan{Groups: 1, Replicas: 3, Settings: deploy.Settings{NoCheck: true, NoCopy: true}}, must(project.Open(releasedStore(t, "271c1f22"))))
+	o.Build.Project = must(project.Open(storeDesign))
+	must(Upgrade(t.Context(), UpgradeOptions{Options: o}))
+	client := connect(t, f)
+	eventually(t, "the time was read", func() bool { return client.Time(t.Context()).Err() == nil })
+	o.Build.Project = nil
+	_, err := Upgrade(t.Context(), UpgradeOptions{Options: o})
+	if err != nil {
+		requireRefusal(t, err, "now no longer has its initial value")
+	}
+	known.Issue(t, "one-time-command-closes-the-way-back-to-0-4-0", err)
 }
 
 func TestAChangeMayNotHaveTheNameOfAnOldOp(t *testing.T) {
