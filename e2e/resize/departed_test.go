@@ -92,10 +92,9 @@ func TestAPlainResizeEndsTheSecretWhenTheRepairerIsLost(t *testing.T) {
 	f := found(t, "kv", 3, guardedGroup)
 	f.killRepair()
 	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
-	f.instep("resize").ends(0)
-	if c := f.open("m2"); !c.WasRemoved("m3") || c.AcceptsDeparted() {
-		t.Error("m3 is still in the cluster, or its secret works")
-	}
+	f.awaitWhole()
+	f.requireSaid(f.instep("resize").ends(0), "No longer in the cluster: m3")
+	f.awaitNewSecret()
 }
 
 // The spare is away for the repairer's only try, and another machine makes the next.
@@ -104,7 +103,6 @@ func TestARepairEndsTheSecretOnceASpareIsBack(t *testing.T) {
 	f := found(t, "kv", 3, guardedGroup)
 	f.join("m4")
 	f.join("m5")
-	f.instep("set", "repair_after=3s").ends(0)
 	f.eventually("m1's supervisor has gone", func() bool { return !f.signal("m1", machine.SupervisorLock("m1"), syscall.SIGKILL) })
 	f.cutPower("m5")
 	f.cutPower("m3")
