@@ -63,6 +63,9 @@ func (h *host) end() {
 	for _, n := range h.nodes {
 		if h.Part != nil && h.At.Position > h.Part.Trusted && n.started && n.from <= h.At.Position {
 			n.last = n.events
+			if h.At.Position > h.Part.Repeated {
+				n.noteUnattested(h.At.Position)
+			}
 		}
 	}
 	if h.Overlooked != nil && len(h.nodes) > 0 {

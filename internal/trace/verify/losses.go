@@ -34,6 +34,8 @@ type losses struct {
 	// on it.
 	lost *Gap
 	last int64 // the number of the last event that has been checked, by this check or by an earlier one
+	// unattested is as of that event.
+	unattested unattested
 	// unwitnessed says that the node's host last started without a witness to its disk.
 	unwitnessed bool
 	// unrecordedUntil is a clock up to which other nodes may have read what the node's state has not sent.

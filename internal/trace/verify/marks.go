@@ -45,6 +45,8 @@ type nodeMark struct {
 	Lives []lifetime `json:"lives,omitempty"`
 	// Forgotten is a clock before which the marks' Senders may lack some of its sendings.
 	Forgotten uint64 `json:"forgotten,omitempty"`
+	// Unattested is zero in the marks of earlier releases.
+	Unattested unattested `json:"unattested,omitzero"`
 	// Macros is only in the mark of a group's first node.
 	Macros *keptMacros `json:"macros,omitempty"`
 
@@ -204,7 +206,7 @@ func (h *host) mark(room *transitRoom) *mark {
 		m.Nodes[n.slot] = nodeMark{
 			Events: n.last, Earlier: n.checkedBefore() + n.replayed - n.last,
 			Gaps: n.allGaps(), Transits: n.transits(room), Owed: n.owedReads(), Sightings: n.owedSightings(),
-			Shown: n.shownAt(m.Clock), Forgotten: n.forgotten(),
+			Shown: n.shownAt(m.Clock), Forgotten: n.forgotten(), Unattested: n.unattested,
 		}
 		for _, l := range n.lifetimes {
 			m.Nodes[n.slot].Lives = append(m.Nodes[n.slot].Lives, *l)
@@ -222,7 +224,7 @@ func (n *node) recall() {
 		return
 	}
 	m := &n.host.prior.Nodes[n.slot]
-	n.last = m.Events
+	n.last, n.unattested = m.Events, m.Unattested
 	n.recallMessages(m)
 	for _, l := range m.Lives {
 		n.lifetimes = append(n.lifetimes, &l)

@@ -181,6 +181,7 @@ func (n *node) replayItem(s *seat, events string) bool {
 	if n.repeating && n.item.End > n.host.Part.Repeated {
 		n.rejoin()
 	}
+	n.takeUnattested(n.item.End)
 	if n.published.isLoaded {
 		n.resumeShowing()
 	}

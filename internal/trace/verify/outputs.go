@@ -34,17 +34,7 @@ type output struct {
 	flush    uint64  // how many flushes must be done before it leaves
 	digest   uint64  // as digest.Output gives it; 0 if that is not known
 	postmark uint64  // the Sum of a letter's
-}
-
-// outflow adds up the outputs that have left, until the node next records its own sum.
-type outflow struct {
-	sum     uint64
-	partial bool // some came from steps that were not replayed
-}
-
-func (t *outflow) add(o output) {
-	t.sum += o.digest + o.postmark
-	t.partial = t.partial || o.digest == 0
+	isSummed bool    // its node's outflow has it already
 }
 
 // isOutput reports whether a write to a view leaves the node.
@@ -251,13 +241,4 @@ func (n *node) leave(o output) {
 	if o.box != nil {
 		o.box.leave(n)
 	}
-}
-
-// compareLeft compares the sum of what the node has handed to its host with that of what could leave.
-func (n *node) compareLeft(sum uint64) {
-	if !n.left.partial && sum != n.left.sum {
-		f := n.fail("what has lately left the node is not its early outputs and those that it has released")
-		f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", n.left.sum), fmt.Sprintf("digest %016x", sum)
-	}
-	n.left = outflow{}
 }

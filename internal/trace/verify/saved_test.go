@@ -30,6 +30,12 @@ func (l *linking) Offer(group int, _ uint64, nodes []record.SavedNode, state fun
 // keepOnlyStates follows a run up to a clock. It gives whole copies that have the states of that moment, the log
 // since, and the digests of the hosts' checkpoints.
 func (r *recorded) keepOnlyStates(clock uint64, opts verify.Options) *keeper {
+	// A keeper drops the log before a state only once the marks are well beyond that.
+	return r.keepStatesAndMarks(clock, clock+(r.clockAt(0, 1)-clock)/2, opts)
+}
+
+// keepStatesAndMarks is keepOnlyStates with the marks at a given clock.
+func (r *recorded) keepStatesAndMarks(clock, marked uint64, opts verify.Options) *keeper {
 	k := newKeeper(r.t)
 	for host := range r.Hosts {
 		k.add(r, host, clock, mirror.Live).set(func(s *mirror.Status) { s.Clock = clock })
@@ -37,8 +43,6 @@ func (r *recorded) keepOnlyStates(clock uint64, opts verify.Options) *keeper {
 	saver := &linking{r.t.TempDir(), map[int][]record.SavedNode{}}
 	opts.Saver, opts.Endless = saver, true
 	r.followUntil(k.alone(r), opts, func(sofar *verify.Result) bool { return sofar.Clock >= clock })
-	// A keeper drops the log before a state only once the marks are well beyond that.
-	marked := clock + (r.clockAt(0, 1)-clock)/2
 	for _, parts := range k.parts {
 		parts[0].grow(marked, mirror.Live)
 		parts[0].set(func(s *mirror.Status) { s.Clock = marked })
@@ -114,5 +118,36 @@ func TestAWrongCheckpointShowsInItsDigests(t *testing.T) {
 	got := r.run(r.keepOnlyStates(r.clockAt(0, 0.05), defaults).alone(r), following).FirstBad
 	if got == nil || got.Node != want.Node || got.Event != want.Event || got.Reason != want.Reason {
 		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
+// A busy node's state is an Overlap before the marks, and yet within the time that one of its sums covers.
+func TestTheFirstSumOfOutputsAfterASavedStateIsCompared(t *testing.T) {
+	t.Parallel()
+	for _, bug := range []string{"later event", "earlier event"} {
+		r := simulate(t, "relay", bug)
+		want := r.expect(defaults, verify.Fail, "what has lately left the node").FirstBad
+		got := r.run(r.keepStatesAndMarks(want.Clock-1, want.Clock-1, defaults).alone(r), following)
+		if bad := got.FirstBad; bad == nil || bad.Node != want.Node || bad.Event != want.Event || bad.Reason != want.Reason {
+			t.Errorf("%s: got %v\nwant %v", bug, got, want)
+		}
+	}
+}
+
+func TestRightSumsOfOutputsAgreeWhereverTheStateWasSaved(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []string{"restarts", "relay", "upgrade"} {
+		for step := range 6 {
+			t.Run(fmt.Sprint(scenario, step), func(t *testing.T) {
+				t.Parallel()
+				r := simulate(t, scenario)
+				at := 0.2 + 0.11*float64(step)
+				k := r.keepStatesAndMarks(r.clockAt(0, at), r.clockAt(0, at+0.002*float64(step%3)), defaults)
+				// So near the state, the marks may lack a message that was on its way.
+				if got := r.run(k.alone(r), following); got.FirstBad != nil || len(got.Gaps) > got.CountGaps(verify.Uncompared) {
+					t.Error(got)
+				}
+			})
+		}
 	}
 }
