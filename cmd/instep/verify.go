@@ -266,6 +266,7 @@ func (c *verifyCmd) replay(ctx context.Context, out *Output, design *verify.Desi
 		return nil, err
 	}
 	whole := verify.Merge(results...)
+	whole.SettleLetters(feed.Generations(c.cluster))
 	whole.RequireAStep()
 	whole.Seconds = time.Since(began).Seconds()
 	return whole, nil

@@ -19,7 +19,7 @@ The same cause gave a needless gap if the sender had an earlier lost tail. It al
 | With the senders recalled, a replay would have passed over the sendings before the marks, and named a later letter than the first bad one. | It matches by what it has replayed itself. |
 | Which of several bad letters was named depended on which worker was ahead. | The earliest is kept. |
 | Skipping a backlog would have forgiven a forged letter. | Only `acknowledge` does. |
-| A checker that had both groups found a forged letter, and then reported nothing more, since a failure is reported only as a check ends. | It ends at once at a wrong tag. It ends after two minutes at a life that no log has, which [may be a replacement's](a-replacements-letter-is-unsent-for-a-while.md). |
+| A checker that had both groups found a forged letter, and then reported nothing more, since a failure is reported only as a check ends. | It ends at once at a wrong tag. It ends later at a life that no log has, which [may be a replacement's](a-replacements-letter-is-unsent-for-a-while.md). |
 
 **Marks from before the fix** lack what their checker had forgotten, so a right run would have failed for good. That state is easy to reach. On three loopback machines with 77c29e51, kill one machine, and then each checker's worker, 10 s apart: both of two tries gave the false failure.
 New marks therefore say `recalls_senders`. In those without it, each node gets `forgotten`, the marks' highest clock. A letter that was read by then, and has no sending, is a gap. It still fails if its tag is known to be wrong, or if the sender's whole log is replayed.

@@ -7,7 +7,7 @@ It was found on four loopback machines, by changing one bit of the tags in a rea
 **Cause.** Neither checker has both the letter and its key, and only `verify` joined their reports.
 
 **Fix.** `status` and `acknowledge` call `watch.Verdicts`, which joins the reports by `verify.Merge` too, and adds what that finds to the reader's report.
-It does not wait, so it calls a letter unsent only once the sender's checker has judged up to the read. It stores nothing, so [a passing false failure](a-replacements-letter-is-unsent-for-a-while.md) shows in `status`, but stops no checker.
+It does not wait, so it calls a letter unsent only once the sender's checker has judged up to the read. It stores nothing, so [a passing false failure](a-replacements-letter-is-unsent-for-a-while.md) could show in `status`, but stopped no checker.
 
 **A second bug.** In the first real run, the verdict was `fail` again after `acknowledge`. To find the checker with the wrong tag, `Merge` tried each with that checker's own key, which only the sender's has. It fell back on the latest read, which was another checker's. It now uses the sender's key.
 

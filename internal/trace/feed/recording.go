@@ -141,7 +141,7 @@ func describe(c *deploy.Cluster) Recording {
 	r.Design = filepath.Join(c.Dir, "design")
 	r.Installed = versions.Folder{Cluster: c}.Installed
 	r.Sources = versions.Folder{Cluster: c}.Sources
-	r.Generation = func(reader, sender int) int { return askGeneration(c.Current(), reader, sender) }
+	r.Generation = Generations(c)
 	r.Hosts = make([]Host, len(c.Hosts))
 	for id := range r.Hosts {
 		r.Hosts[id] = Host{Machine: c.Hosts[id].Machine, Table: r.Table, Vacant: c.Vacant(id)}

@@ -69,7 +69,12 @@ func (c *cursor) handover() uint64 {
 	return cmp.Or(c.handovers[c.part.Name], math.MaxUint64)
 }
 
-// askGeneration is Recording.Generation for a cluster. A host talks only to the machines in its cluster file, whose revisions go one way.
+// Generations gives Recording.Generation for a cluster.
+func Generations(c *deploy.Cluster) func(reader, sender int) int {
+	return func(reader, sender int) int { return askGeneration(c.Current(), reader, sender) }
+}
+
+// askGeneration asks the reader. A host talks only to the machines in its cluster file, whose revisions go one way.
 func askGeneration(c *deploy.Cluster, reader, sender int) int {
 	known := c.Hosts[sender].Generation
 	if c.Hosts[sender].Machine == c.Hosts[reader].Machine {

@@ -258,6 +258,7 @@ func (c *Check) report() error {
 	// The gap that a skip leaves must be in the marks before anyone hears that the check has gone on.
 	if r.Report != nil && (r.Skip == SkipNothing || c.marks.hasMoved) {
 		sofar := r.verdict()
+		r.pursueLetters(sofar)
 		if r.failingSince = cmp.Or(r.failingSince, r.now); sofar.Result != Fail {
 			r.failingSince = time.Time{}
 		}

@@ -26,6 +26,8 @@ type run struct {
 
 	began, now, credited time.Time
 	failingSince         time.Time // since when each verdict so far has been a failure, or zero
+	contestedSince       time.Time // the same for a letter whose reader has yet to be asked
+	invented             *Failure  // at such a letter, once it has been
 
 	extras  []string // the invariants that are not in the design's settings
 	vouched judgedBy // by the marks at which the check began

@@ -12,7 +12,6 @@ import (
 
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
-	"instep/internal/selftest/known"
 	"instep/internal/trace/feed"
 	"instep/internal/trace/verify"
 )
@@ -278,18 +277,62 @@ func TestTheLettersOfAReplacementWhileTheOldMachineRunsOn(t *testing.T) {
 	r := simulate(t, "relay-wipe")
 	k := keeperOf(r, relaySender)
 	fenced := k.add(simulate(t, "relay-fenced-before"), relaySender, whole, mirror.Live)
-	final, meanwhile := r.steps(k.alone(r), defaults)
-	if final != nil {
-		t.Fatal(final)
+	// The reader has met the new machine, or does not answer.
+	for _, generation := range []int{2, 0} {
+		recording := k.alone(r)
+		recording.Generation = func(int, int) int { return generation }
+		final, meanwhile := r.steps(recording, verify.Options{Patience: 10 * time.Second})
+		if final != nil {
+			t.Fatal(final)
+		}
+		joined := r.reportsApart(recording)
+		joined.SettleLetters(recording.Generation)
+		for _, got := range []*verify.Result{meanwhile, joined} {
+			if got.Result != verify.Gaps {
+				t.Errorf("generation %d: %v", generation, got)
+			}
+		}
+		r.forget()
 	}
 	k.add(r, relaySender, whole, mirror.Unavailable)
 	fenced.grow(whole, mirror.Sealed)
 	if got := r.run(k.alone(r), following); got.Result != verify.Pass || len(got.LostTails) != 1 {
 		t.Fatal(got)
 	}
-	var wrong error
-	if isUnsent(meanwhile) {
-		wrong = fmt.Errorf("until the keeper hears of the replacement: %v", meanwhile.FirstBad)
+}
+
+// reportsApart merges what a checker of each of two groups reports before it would ask anybody.
+func (r *recorded) reportsApart(recording feed.Recording) *verify.Result {
+	var parts [2]verify.Result
+	for group := range parts {
+		recording.Marks = ""
+		_, sofar := r.steps(recording, verify.Options{Groups: []int{group}, Patience: time.Hour})
+		check(json.Unmarshal(must(json.Marshal(sofar)), &parts[group]))
 	}
-	known.Issue(t, "a-replacements-letter-is-unsent-for-a-while", wrong)
+	return verify.Merge(&parts[0], &parts[1])
+}
+
+func TestAnInventedLifeFailsWhileItsSendersStreamGoesOn(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "relay", "of an invented life")
+	want := r.expect(defaults, verify.Fail, unsent).FirstBad
+	k := newKeeper(t)
+	for host := range r.Hosts {
+		k.add(r, host, whole, mirror.Live)
+	}
+	recording := k.alone(r)
+	joined := r.reportsApart(recording)
+	if joined.Result != verify.Gaps {
+		t.Errorf("before the reader has been asked: %v", joined)
+	}
+	joined.SettleLetters(recording.Generation)
+	final, sofar := r.steps(recording, defaults)
+	if final == nil {
+		t.Fatalf("the checker goes on: %v", sofar)
+	}
+	for _, got := range []*verify.Result{joined, final} {
+		if !isUnsent(got) || got.FirstBad.Node != want.Node || got.FirstBad.Event != want.Event {
+			t.Errorf("got %v\nwant %v", got, want)
+		}
+	}
 }

@@ -26,10 +26,15 @@ type contest struct {
 	since, asked time.Time
 }
 
+// mayBeSucceededBy reports whether the host is read from a copy, and a later part may have begun by a clock.
+func (h *host) mayBeSucceededBy(clock uint64) bool {
+	return h.Part != nil && !h.Part.IsOwn() && h.Horizon != math.MaxUint64 && clock >= h.Successor
+}
+
 // contests reports whether what a reader has read of the node at a clock, and is not in its log, may be in a later part.
 func (n *node) contests(reader *node, clock uint64) bool {
 	h := n.host
-	if h.Part == nil || h.Part.IsOwn() || h.Horizon == math.MaxUint64 || clock < h.Successor {
+	if !h.mayBeSucceededBy(clock) {
 		return false
 	}
 	if c := h.contests[reader.host]; c != nil && clock <= max(c.settled, c.abandoned) {

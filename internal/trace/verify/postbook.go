@@ -66,8 +66,10 @@ type Letters struct {
 	Senders []Sender `json:"senders"`
 	// Replayed has, for each node that was checked, the clock up to which its sendings are known.
 	Replayed map[int]uint64 `json:"replayed"`
-	// Forgotten has, for some of those, a clock before which an earlier release's checker may have dropped some.
+	// Forgotten has, for some of those, a clock before which earlier checks may have dropped or overlooked some.
 	Forgotten map[int]uint64 `json:"forgotten,omitempty"`
+	// Copied has those whose machines may have a successor, with lives that the check has yet to see.
+	Copied map[int]Copied `json:"copied,omitempty"`
 }
 
 // postbook is all the Senders of a check. Any worker may use it.
@@ -232,16 +234,23 @@ func (b *postbook) senders() (all []Sender) {
 	return all
 }
 
+func newLetters(senders []Sender) *Letters {
+	return &Letters{Senders: senders, Replayed: map[int]uint64{}, Forgotten: map[int]uint64{}, Copied: map[int]Copied{}}
+}
+
 // letters is nil for a design that has no mail.
 func (r *run) letters() *Letters {
 	if r.model == nil || !slices.ContainsFunc(r.model.lineage.models, func(m *model) bool { return m.schema.HasMail() }) {
 		return nil
 	}
-	l := &Letters{Senders: r.postbook.senders(), Replayed: map[int]uint64{}, Forgotten: map[int]uint64{}}
+	l := newLetters(r.postbook.senders())
 	for _, n := range r.nodes {
 		l.Replayed[n.id] = r.replayedUpTo(n.host)
-		if clock := n.forgotten(); clock > 0 {
+		if clock := n.unseenUntil(); clock > 0 {
 			l.Forgotten[n.id] = clock
+		}
+		if n.host.mayBeSucceededBy(math.MaxUint64 - 1) {
+			l.Copied[n.id] = n.host.copied()
 		}
 	}
 	return l
@@ -252,9 +261,10 @@ func (l *Letters) merge(other *Letters) *Letters {
 	if other == nil {
 		return l
 	}
-	l = cmp.Or(l, &Letters{Replayed: map[int]uint64{}, Forgotten: map[int]uint64{}})
+	l = cmp.Or(l, newLetters(nil))
 	maps.Copy(l.Replayed, other.Replayed)
 	maps.Copy(l.Forgotten, other.Forgotten)
+	maps.Copy(l.Copied, other.Copied)
 	for _, s := range other.Senders {
 		at, found := slices.BinarySearchFunc(l.Senders, s, func(a, b Sender) int { return cmp.Or(a.Node-b.Node, cmp.Compare(a.Nonce, b.Nonce)) })
 		if !found {
@@ -269,49 +279,6 @@ func (l *Letters) merge(other *Letters) *Letters {
 		}
 	}
 	return l
-}
-
-// judgeLetters fails a read of a letter that its sender's log should have and lacks. If that log has a gap, so has the verdict.
-func (r *Result) judgeLetters() {
-	if r.Letters == nil || r.FirstBad != nil {
-		return
-	}
-	for _, s := range r.Letters.Senders {
-		read := s.Unsent
-		if read == nil && s.Latest != nil && s.Latest.Sent > s.Sent && s.Latest.Clock <= r.Letters.Replayed[s.Node] {
-			read = s.Latest
-		}
-		if read == nil {
-			continue
-		}
-		gap := Gap{Kind: Unmatched, Host: read.Host, Node: read.Node, After: read.Event - 1,
-			Reason: fmt.Sprintf("it read a letter from event %d of node %d, which is not recorded", read.Sent, s.Node)}
-		mayBeForgotten := read.Clock <= r.Letters.Forgotten[s.Node] && !s.isForged()
-		if !mayBeForgotten && !r.lacksEvents(s.Node, read.Clock) {
-			r.FirstBad = earlier(r.FirstBad, read.failure(UnsentLetter+" %d of node %d did not", read.Sent, s.Node))
-		} else if !slices.Contains(r.Gaps, gap) {
-			r.Gaps = append(r.Gaps, gap)
-		}
-	}
-	if i := slices.IndexFunc(r.Letters.Senders, Sender.isForged); i >= 0 && r.FirstBad == nil {
-		r.FirstBad = r.Letters.Senders[i].forgery()
-	}
-}
-
-// endsAtLetter reports whether an endless check is to fail for one. Nothing can explain a wrong tag. A life that no log
-// has may be that of a replacement, so it is given longer than a contest takes.
-func (r *run) endsAtLetter() bool {
-	isOverdue := !r.failingSince.IsZero() && r.now.Sub(r.failingSince) > 2*cmp.Or(r.Patience, defaultPatience)
-	return r.Endless && (isOverdue || slices.ContainsFunc(r.postbook.senders(), Sender.isForged))
-}
-
-// lacksEvents reports whether some of a node's events before a clock may not have been replayed.
-func (r *Result) lacksEvents(node int, clock uint64) bool {
-	unreplayed := []GapKind{Lost, Abandoned, Deleted, Unreplayable, Acknowledged, Outgrown, Limit, Unfinished}
-	return slices.ContainsFunc(r.LostTails, func(t LostTail) bool { return t.Node == node && t.Clock <= clock }) ||
-		slices.ContainsFunc(r.Gaps, func(g Gap) bool {
-			return (g.Node == node || g.Node < 0) && g.Clock <= clock && (slices.Contains(unreplayed, g.Kind) || g.Reason == mayBeReplaced)
-		})
 }
 
 // replayedUpTo is a clock before which a host has no event left to replay.

@@ -58,3 +58,15 @@ func TestAForgeryIsLaidOnItsReaderThoughAnotherCheckHasTheKey(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestALetterMayBeOfALogThatTheChecksOverlooked(t *testing.T) {
+	h := &host{}
+	h.nodes = []*node{{id: 2, host: h}, {id: 3, host: h}}
+	h.nodes[0].gapAfter(0, Overlooked, "unseen").Clock = 150
+	sender := &Result{Letters: newLetters(nil), Gaps: h.nodes[0].allGaps()}
+	sender.Letters.Replayed[3], sender.Letters.Forgotten[3] = 200, h.nodes[1].unseenUntil()
+	read := Sender{Node: 3, Nonce: 7, Latest: &LetterRead{Sent: 9, Event: 20, Clock: 100}}
+	if got := Merge(&Result{Letters: newLetters([]Sender{read})}, sender); got.Result != Gaps {
+		t.Error(got)
+	}
+}

@@ -34,7 +34,11 @@ func (r *run) conclude(logs *feed.Reader, failed bool) (*Result, error) {
 		g.closeUncompared(r.SkipMacros)
 		r.behind = r.behind || !failed && g.judgedUpTo() != math.MaxUint64
 	}
-	return r.verdict(), nil
+	result := r.verdict()
+	if !r.Endless {
+		result.SettleLetters(r.recording.Generation)
+	}
+	return result, nil
 }
 
 // verdict is that on what has been judged so far. It changes nothing.
@@ -42,7 +46,7 @@ func (r *run) verdict() *Result {
 	result := &Result{
 		Result: Pass, Gaps: []Gap{}, LostTails: []LostTail{}, Invariants: r.Invariants,
 		Clock: r.clock, Latest: r.latest, Seconds: r.now.Sub(r.began).Seconds(), Pins: map[int]mirror.Pin{},
-		Held: map[int]mirror.Pin{}, UnreadAfter: map[int]uint64{}, Letters: r.letters(),
+		Held: map[int]mirror.Pin{}, UnreadAfter: map[int]uint64{}, Letters: r.letters(), FirstBad: r.invented,
 	}
 	for _, h := range r.hosts {
 		r.addHost(result, h)

@@ -129,7 +129,7 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 		}
 		results = append(results, result)
 	}
-	whole := verify.Merge(results...)
+	whole := merge(c, results)
 	whole.Seconds = time.Since(began).Seconds()
 	return whole, nil
 }

@@ -12,6 +12,7 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/verdict"
+	"instep/internal/trace/feed"
 	"instep/internal/trace/verify"
 )
 
@@ -43,7 +44,7 @@ func join(ctx context.Context, client *admin.Client, c *deploy.Cluster) (reports
 		parts = append(parts, part)
 		knownGaps += len(part.Gaps)
 	}
-	whole := verify.Merge(parts...)
+	whole := merge(c, parts)
 	if whole.FirstBad == nil && len(whole.Gaps) == knownGaps {
 		return reports, nil
 	}
@@ -58,9 +59,16 @@ func join(ctx context.Context, client *admin.Client, c *deploy.Cluster) (reports
 	return reports, between
 }
 
+// merge is verify.Merge for the checkers' reports, which rest on copies.
+func merge(c *deploy.Cluster, parts []*verify.Result) *verify.Result {
+	whole := verify.Merge(parts...)
+	whole.SettleLetters(feed.Generations(c))
+	return whole
+}
+
 const (
 	joinEvery = 30 * time.Second
-	// A letter of a machine that has just replaced another can seem unsent until its checker has heard of that.
+	// A stored failure stays, so it waits for reports that are out of date to be renewed.
 	joinPatience = 2 * time.Minute
 )
 

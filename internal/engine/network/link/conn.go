@@ -307,6 +307,7 @@ func (c *conn) establish() error {
 	p.heard = c.heard
 	if p.onDemand {
 		p.unconfirmed = 0
+		m.metOnDemand[p.host] = max(m.metOnDemand[p.host], c.generation)
 		if !c.dialed {
 			m.demanded = append(m.demanded, c)
 		}

@@ -58,3 +58,10 @@ func TestAConnectionThatConfirmsNoLetterIsGivenUp(t *testing.T) {
 		t.Error("it is still open")
 	}
 }
+
+func TestAHostHasMetTheSenderOfALetter(t *testing.T) {
+	_, to := strangers(t, "x")
+	if to.wait(3 * idleFor); to.Met()[1] != to.Cluster.Hosts[1].Generation {
+		t.Errorf("it has met %v", to.Met())
+	}
+}

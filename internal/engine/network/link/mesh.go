@@ -27,6 +27,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -114,8 +115,9 @@ type Mesh struct {
 	complaint string // the last reason that was logged for a stranger
 	stats     Stats
 
-	addressees map[int]*peer // by host: those that share no group, and have been sent letters
-	demanded   []*conn       // the connections that are only for letters
+	addressees  map[int]*peer // by host: those that share no group, and have been sent letters
+	demanded    []*conn       // the connections that are only for letters
+	metOnDemand map[int]int   // by host: the highest generation that has had one
 
 	translated Envelope // Send's copy
 
@@ -155,7 +157,7 @@ func (p *peer) connected() bool { return p.conn != nil && p.conn.open }
 
 // New listens on the host's peer address. The first Tick dials.
 func New(cfg Config) (*Mesh, error) {
-	m := &Mesh{Config: cfg, addressees: map[int]*peer{}}
+	m := &Mesh{Config: cfg, addressees: map[int]*peer{}, metOnDemand: map[int]int{}}
 	m.findPeers()
 	var err error
 	m.listener, err = cfg.Net.Listen(cfg.Cluster.Hosts[cfg.Host].Peer, m.accept)
@@ -239,12 +241,12 @@ func (m *Mesh) Silence(host int) time.Duration {
 	return 0
 }
 
-// Met gives the generation of each host that has ever been connected.
+// Met gives the generation of each host that has ever been connected, if only for letters.
 func (m *Mesh) Met() map[int]int {
-	met := map[int]int{}
+	met := maps.Clone(m.metOnDemand)
 	for _, p := range m.peers {
 		if p.met {
-			met[p.host] = p.metAs
+			met[p.host] = max(met[p.host], p.metAs)
 		}
 	}
 	return met
