@@ -124,8 +124,8 @@ func TestAWrongCheckpointShowsInItsDigests(t *testing.T) {
 // A busy node's state is an Overlap before the marks, and yet within the time that one of its sums covers.
 func TestTheFirstSumOfOutputsAfterASavedStateIsCompared(t *testing.T) {
 	t.Parallel()
-	for _, bug := range []string{"later event", "earlier event"} {
-		r := simulate(t, "relay", bug)
+	for _, bug := range []string{"a held reply also leaves at once", "a held output changes while it waits"} {
+		r := simulate(t, "restarts-each", bug)
 		want := r.expect(defaults, verify.Fail, "what has lately left the node").FirstBad
 		got := r.run(r.keepStatesAndMarks(want.Clock-1, want.Clock-1, defaults).alone(r), following)
 		if bad := got.FirstBad; bad == nil || bad.Node != want.Node || bad.Event != want.Event || bad.Reason != want.Reason {
@@ -136,7 +136,7 @@ func TestTheFirstSumOfOutputsAfterASavedStateIsCompared(t *testing.T) {
 
 func TestRightSumsOfOutputsAgreeWhereverTheStateWasSaved(t *testing.T) {
 	t.Parallel()
-	for _, scenario := range []string{"restarts", "relay", "upgrade"} {
+	for _, scenario := range []string{"restarts-each", "relay", "upgrade"} {
 		for step := range 6 {
 			t.Run(fmt.Sprint(scenario, step), func(t *testing.T) {
 				t.Parallel()

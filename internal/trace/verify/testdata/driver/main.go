@@ -388,6 +388,9 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	default:
 		restart(first, first.Kill)
 		restart(second, second.Stop)
+		if scenario == "restarts-each" { // so that the victim's log has a segment to be trimmed
+			restart(third, third.Stop)
+		}
 		plant.Due, plant.Armed = true, armed
 		pass()
 		restart(third, third.Kill)
