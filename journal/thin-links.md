@@ -45,7 +45,7 @@ The price is memory and larger checkpoints on every replica while a machine is a
 
 ## What is left
 
-With 5,000 requests a second beside the catching up, the outage was 40.5 s, or 1.7 times what 30 MB need. The link was full throughout, and carried 49 MB. With copies of logs it had not ended after 49 s, since those still took 45% of the link.
+With 5,000 requests a second beside the catching up, the outage was 40.5 s, or 1.7 times what 30 MB need. The link was full throughout, and carried 49 MB. With copies of logs it had not ended after 49 s, since those still took 45% of the link. They [now nearly stop](bugs/a-wiped-follower-is-slow-on-a-thin-link.md); that run was not repeated.
 
 The clients on the full links waited 30 s. Ones that give up after 1 s got 3,788 a second: the links were still full, but mostly of writes whose clients had left.
 Refusing writes early would mend that, and break the promise that writers only wait longer. It was not tried.

@@ -35,7 +35,7 @@ func (s *server) openAdmin() error {
 	if err != nil {
 		return err
 	}
-	listener = mirror.Listener{Listener: listener, Source: s.source}
+	listener = mirror.Listener{Listener: listener, Source: s.source, IsSecure: c.TLS.Peers}
 	if c.TLS.Peers {
 		config, err := c.TLS.Config(addr)
 		if err != nil {

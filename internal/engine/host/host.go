@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"maps"
 	mathrand "math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -77,6 +78,8 @@ type Copy interface {
 	Send()
 	// Tick hands the network all blocks. No later one will have this clock, or a lower one.
 	Tick(clock uint64)
+	// GiveWay has it send next to nothing to some machines, from the next tick until another call.
+	GiveWay(to []netip.Addr)
 	// IsSending reports whether the network has yet to take some of that. Its pace is set at each tick.
 	IsSending() bool
 	// TakeAsked gives the slots of which a checker wants a new checkpoint.

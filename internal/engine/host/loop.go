@@ -151,6 +151,7 @@ func (h *Host) tick() {
 	h.watchDisk()
 	h.catchUpClock()
 	if h.Copy != nil {
+		h.Copy.GiveWay(h.mesh.Crowded())
 		h.Copy.Tick(max(h.log.Clock(), h.wallClock()-1))
 		for _, slot := range h.Copy.TakeAsked() {
 			h.log.Hasten(slot)

@@ -16,7 +16,8 @@ import (
 // Those that carry much give way to the host's other traffic.
 type Listener struct {
 	net.Listener
-	Source *Source // or nil
+	Source   *Source // or nil
+	IsSecure bool    // it has TLS on top
 }
 
 // bulkWrite is the size of a write that makes a connection give way, though it is no stream.
@@ -30,7 +31,7 @@ func (l Listener) Accept() (net.Conn, error) {
 	}
 	tcp := conn.(*net.TCPConn)
 	raw, err := tcp.SyscallConn()
-	return &outlet{TCPConn: tcp, raw: raw, socket: yield.NewSocket(raw), sockets: &l.Source.sockets}, err
+	return &outlet{TCPConn: tcp, raw: raw, socket: yield.NewSocket(raw, l.IsSecure), sockets: &l.Source.sockets}, err
 }
 
 // outlet is a TCP connection that the host's loop can write to without waiting, once it has been taken over.

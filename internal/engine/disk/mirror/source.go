@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -176,6 +177,9 @@ func (s *Source) Tick(clock uint64) {
 	}
 	s.isSending = s.sockets.Look() || slices.ContainsFunc(s.streams, func(t *Stream) bool { return t.queued > 0 })
 }
+
+// GiveWay implements host.Copy.
+func (s *Source) GiveWay(to []netip.Addr) { s.sockets.GiveWay(to) }
 
 // IsSending implements host.Copy.
 func (s *Source) IsSending() bool { return s.isSending }

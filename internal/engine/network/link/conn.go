@@ -24,6 +24,7 @@ type hello struct {
 	Runs       string    `json:"runs,omitempty"`      // the sender's own release, if Design and Release are another's
 	Marks      bool      `json:"marks,omitempty"`     // it takes frames of kindMark
 	Mail       bool      `json:"mail,omitempty"`      // it takes letters
+	Crowding   bool      `json:"crowding,omitempty"`  // it takes frames of kindCrowded
 	OnDemand   bool      `json:"on_demand,omitempty"` // the connection is only for the dialer's letters
 	Fence      string    `json:"fence,omitempty"`
 	From       int       `json:"from"`
@@ -52,26 +53,27 @@ func refuse(format string, args ...any) error { return refusal{reason: fmt.Sprin
 
 // conn is one connection, from its handshake on.
 type conn struct {
-	mesh       *Mesh
-	stream     netio.Conn
-	peer       *peer // for an accepted one, nil until its hello
-	dialed     bool
-	open       bool // the handshake is over
-	closed     bool
-	takesMail  bool
-	hellos     []byte
-	dialect    string      // the other end's Release, if that is another one that this end understands
-	foreign    bool        // the other end runs another release
-	offered    *Translator // to the version that this end's hello named, if that is not its own
-	generation int         // the other end's
-	lives      []string    // the same
-	greeting   uint64      // how many hellos the mesh had answered, with this one's
-	heard      time.Duration
-	marks      *marks    // nil unless both ends take them
-	exchange   *exchange // nil unless both ends have the same fence
-	envelope   Envelope
-	assemblies map[streamID]*assembly
-	announced  int // the sum of their sizes
+	mesh          *Mesh
+	stream        netio.Conn
+	peer          *peer // for an accepted one, nil until its hello
+	dialed        bool
+	open          bool // the handshake is over
+	closed        bool
+	takesMail     bool
+	takesCrowding bool
+	hellos        []byte
+	dialect       string      // the other end's Release, if that is another one that this end understands
+	foreign       bool        // the other end runs another release
+	offered       *Translator // to the version that this end's hello named, if that is not its own
+	generation    int         // the other end's
+	lives         []string    // the same
+	greeting      uint64      // how many hellos the mesh had answered, with this one's
+	heard         time.Duration
+	marks         *marks    // nil unless both ends take them
+	exchange      *exchange // nil unless both ends have the same fence
+	envelope      Envelope
+	assemblies    map[streamID]*assembly
+	announced     int // the sum of their sizes
 	flow
 }
 
@@ -95,7 +97,7 @@ func (m *Mesh) accept(stream netio.Conn) netio.Handler {
 func (c *conn) hello() []byte {
 	m, p := c.mesh, c.peer
 	h := hello{
-		Version: Version, Cluster: m.Cluster.ID, Fence: m.Fence, Marks: true, Mail: true, OnDemand: p.onDemand,
+		Version: Version, Cluster: m.Cluster.ID, Fence: m.Fence, Marks: true, Mail: true, Crowding: true, OnDemand: p.onDemand,
 		From: m.Host, To: p.host, Generation: m.Cluster.Hosts[m.Host].Generation, Seats: m.seats(p.host),
 		Expects: m.Cluster.Hosts[p.host].Generation,
 		Nonce:   [2]uint64{m.Random(), m.Random()},
@@ -184,6 +186,8 @@ func (c *conn) handle(kind byte, body []byte) error {
 		return c.takeFence(body)
 	case kind == kindLives && c.open && c.hasLives():
 		return c.takeLives(body)
+	case kind == kindCrowded && c.open:
+		return c.takeCrowded(body)
 	case kind == kindBeat && c.open:
 		return c.heartbeat(body)
 	case kind == kindRefusal && c.peer != nil:
@@ -258,7 +262,7 @@ func (c *conn) check(text []byte) error {
 	default:
 		c.peer = m.byHost[h.From]
 	}
-	c.generation, c.lives = h.Generation, h.Lives
+	c.generation, c.lives, c.takesCrowding = h.Generation, h.Lives, h.Crowding
 	if err := c.checkGeneration(); err != nil {
 		return err
 	} else if own := m.Cluster.Hosts[m.Host].Generation; own < h.Expects {

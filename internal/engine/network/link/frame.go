@@ -22,6 +22,7 @@ const (
 	kindBeat    = 'B' // Word clock, then a heartbeat
 	kindMark    = 'E' // Word clock, then a Mark
 	kindFence   = 'F' // Word clock, then a question, an answer and news: see fence.go
+	kindCrowded = 'C' // Word clock, Uint host: see crowding.go
 	kindPart    = 'M' // Word clock, Uint size of a message's body, then the message with the next part of that
 )
 

@@ -150,6 +150,7 @@ type peer struct {
 	dialError  error  // why the last dial failed
 	missed     bool   // its absence has been logged
 	watch
+	crowding
 	demand
 }
 
@@ -351,7 +352,7 @@ func (m *Mesh) write(p *peer, frame []byte) {
 	p.conn.written += int64(len(frame))
 	if p.onDemand {
 		p.awaitConfirmation(m.Net.Now())
-	} else if frame[frameHead] != kindBeat {
+	} else if kind := frame[frameHead]; kind != kindBeat && kind != kindCrowded {
 		m.noteTraffic(p)
 	}
 }

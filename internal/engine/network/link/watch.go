@@ -321,6 +321,7 @@ func (m *Mesh) beat(p *peer, now time.Duration) {
 		}
 		p.loss.sample(now, p.conn.stream, p.backlog.bytes > 0)
 		p.conn.fitRoom(now)
+		m.noteCrowding(p, now)
 		if p.conn.stream.Queued() < 4*maxRoom {
 			b := heartbeat{stamp: now, echo: p.stamp, held: now - p.stampAt, promise: p.interval, deaf: p.overdue, Vitals: m.vitals}
 			m.beatFrame = b.append(beginData(m.beatFrame, kindBeat))

@@ -1,6 +1,8 @@
 package yield
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/linux"
 )
 
@@ -19,6 +22,10 @@ const (
 	maxUnsent = 128 << 10
 	// A limited socket may send at once what its limit allows in longestBurst.
 	longestBurst = 25 * time.Millisecond
+	// It writes leastWrites times a second or more, so that its peer does not take it for dead.
+	leastWrites = 4
+	// One that gives way sends trickleSegments a second.
+	trickleSegments = 1
 )
 
 var epoch = time.Now()
@@ -26,6 +33,8 @@ var epoch = time.Now()
 // Socket is a TCP connection that yields while it is in a Group.
 type Socket struct {
 	raw            syscall.RawConn
+	isSecure       bool
+	remote         netip.Addr
 	isMember       atomic.Bool
 	isOverdue      atomic.Bool
 	limit, segment atomic.Int64
@@ -35,14 +44,19 @@ type Socket struct {
 	credited time.Duration
 
 	// The group's mutex guards these.
-	pacer Pacer
-	busy  mark // what had been acknowledged when it last had more to send
+	pacer     Pacer
+	busy      mark          // what had been acknowledged when it last had more to send
+	roundTrip time.Duration // the least that it has seen; 0 before its first look
 }
 
-// NewSocket wraps a TCP connection.
-func NewSocket(raw syscall.RawConn) *Socket {
-	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) }) // it is only advice
-	return &Socket{raw: raw}
+// NewSocket wraps a TCP connection. Under TLS it never only trickles, since its peer hears nothing but whole records.
+func NewSocket(raw syscall.RawConn, isSecure bool) *Socket {
+	s := &Socket{raw: raw, isSecure: isSecure}
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) // it is only advice
+		s.remote = netio.RemoteOf(int(fd))
+	})
+	return s
 }
 
 // Allow says how many of some bytes may be written now. One goroutine at a time calls it.
@@ -52,7 +66,7 @@ func (s *Socket) Allow(size int) int {
 		return size
 	}
 	now := time.Since(epoch)
-	least := float64(2 * s.segment.Load()) // less would not show a queue
+	least := min(float64(2*s.segment.Load()), limit/leastWrites) // less would not show a queue
 	s.credit = min(s.credit+limit*(now-s.credited).Seconds(), least+limit*longestBurst.Seconds())
 	s.credited = now
 	if s.credit < min(float64(size), least) {
@@ -70,6 +84,16 @@ func (s *Socket) IsOverdue() bool { return s.isOverdue.Load() }
 type Group struct {
 	mu      sync.Mutex
 	sockets []*Socket
+	crowded []netip.Addr
+	// roundTrips has the sockets' least, by address. One that was opened on a full link has seen none without a queue.
+	roundTrips map[netip.Addr]time.Duration
+}
+
+// GiveWay has the sockets that lead to some addresses send only enough to stay alive, until the next call.
+func (g *Group) GiveWay(to []netip.Addr) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.crowded = to
 }
 
 // Add is called before each write to a socket. It is cheap for one that is in the group.
@@ -90,8 +114,9 @@ func (g *Group) Look() (isBusy bool) {
 	now := time.Since(epoch)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.noteRoundTrips()
 	g.sockets = slices.DeleteFunc(g.sockets, func(s *Socket) bool {
-		isClosed := s.raw.Control(func(fd uintptr) { isBusy = s.look(now, int(fd)) || isBusy }) != nil
+		isClosed := s.raw.Control(func(fd uintptr) { isBusy = g.look(s, now, int(fd)) || isBusy }) != nil
 		leaves := isClosed || now-s.busy.at > restAfter
 		s.isMember.Store(!leaves)
 		return leaves
@@ -99,7 +124,19 @@ func (g *Group) Look() (isBusy bool) {
 	return isBusy
 }
 
-func (s *Socket) look(now time.Duration, fd int) (isBusy bool) {
+func (g *Group) noteRoundTrips() {
+	if g.roundTrips == nil {
+		g.roundTrips = map[netip.Addr]time.Duration{}
+	}
+	clear(g.roundTrips)
+	for _, s := range g.sockets {
+		if least := g.roundTrips[s.remote]; least == 0 || 0 < s.roundTrip && s.roundTrip < least {
+			g.roundTrips[s.remote] = s.roundTrip
+		}
+	}
+}
+
+func (g *Group) look(s *Socket, now time.Duration, fd int) (isBusy bool) {
 	info, err := linux.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, linux.TCP_INFO)
 	if err != nil {
 		return false
@@ -107,10 +144,11 @@ func (s *Socket) look(now time.Duration, fd int) (isBusy bool) {
 	// The kernel's own count of bytes sent includes those that a full queue on this machine has refused.
 	unacked, _ := linux.IoctlGetUint32(fd, linux.SIOCOUTQ) // it cannot fail on a connection
 	written := int64(info.Bytes_acked) + int64(unacked)
+	s.roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
 	c := Counts{
 		Written: written, Sent: written - int64(info.Notsent_bytes), Acked: int64(info.Bytes_acked),
 		Sacked: int64(info.Sacked) * int64(info.Snd_mss), Segment: int64(info.Snd_mss),
-		RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		RoundTrip: min(s.roundTrip, cmp.Or(g.roundTrips[s.remote], s.roundTrip)),
 	}
 	if c.Written > s.busy.bytes {
 		s.busy = mark{c.Acked, now}
@@ -118,8 +156,15 @@ func (s *Socket) look(now time.Duration, fd int) (isBusy bool) {
 	if s.pacer.Look(now, c); now-s.busy.at > restAfter {
 		s.pacer.Limit = 0
 	}
+	limit := s.pacer.Limit
+	if slices.Contains(g.crowded, s.remote) {
+		s.pacer.Limit = leastLimit(c.Segment) // from which it rises again
+		if limit = s.pacer.Limit; !s.isSecure {
+			limit = float64(trickleSegments * c.Segment)
+		}
+	}
 	s.isOverdue.Store(s.pacer.Overdue)
 	s.segment.Store(c.Segment)
-	s.limit.Store(int64(s.pacer.Limit))
+	s.limit.Store(int64(limit))
 	return info.Notsent_bytes > 0 || s.pacer.Limit > 0
 }

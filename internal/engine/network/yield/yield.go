@@ -30,7 +30,7 @@ type Counts struct {
 	Sacked int64
 	// Segment is the size of a full one.
 	Segment int64
-	// RoundTrip is the least that it has seen.
+	// RoundTrip is the least that is known of its path.
 	RoundTrip time.Duration
 }
 
@@ -85,9 +85,11 @@ func (p *Pacer) slowDown(c Counts) {
 	if p.Limit == 0 || p.Limit > p.rate {
 		p.Limit = p.rate
 	}
-	p.Limit = max(cut*p.Limit, leastRate, float64(leastSegments*c.Segment))
+	p.Limit = max(cut*p.Limit, leastLimit(c.Segment))
 	p.late, p.cutAt = 0, c.Sent
 }
+
+func leastLimit(segment int64) float64 { return float64(max(leastRate, leastSegments*segment)) }
 
 func (p *Pacer) speedUp() {
 	p.late = max(p.late-1, 0)

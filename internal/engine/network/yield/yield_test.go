@@ -3,6 +3,7 @@ package yield_test
 import (
 	"io"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -90,7 +91,8 @@ func TestDelayedAcknowledgementsAndJitterAreNoQueue(t *testing.T) {
 	}
 }
 
-func TestASocketIsOverdueWhileItsPeerTakesNothing(t *testing.T) {
+// connect gives both ends of a connection, and the first as a socket.
+func connect(t *testing.T) (conn, peer net.Conn, _ *yield.Socket) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -100,16 +102,34 @@ func TestASocketIsOverdueWhileItsPeerTakesNothing(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	defer listener.Close()
-	conn, err := net.Dial("tcp", listener.Addr().String())
+	conn, err = net.Dial("tcp", listener.Addr().String())
 	must(err)
-	defer conn.Close()
-	peer, err := listener.Accept()
+	t.Cleanup(func() { _ = conn.Close() })
+	peer, err = listener.Accept()
 	must(err)
-	defer peer.Close()
+	t.Cleanup(func() { _ = peer.Close() })
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	must(err)
+	return conn, peer, yield.NewSocket(raw, false)
+}
+
+func TestOnlyASocketThatLeadsToACrowdedMachineGivesWay(t *testing.T) {
+	const size = 1 << 20
+	for crowded, isHeld := range map[string]bool{"127.0.0.1": true, "127.0.0.2": false} {
+		_, _, socket := connect(t)
+		var group yield.Group
+		group.Add(socket)
+		group.GiveWay([]netip.Addr{netip.MustParseAddr(crowded)})
+		group.Look()
+		if got := socket.Allow(size); got < size != isHeld {
+			t.Errorf("while %s is crowded, it may send %d bytes", crowded, got)
+		}
+	}
+}
+
+func TestASocketIsOverdueWhileItsPeerTakesNothing(t *testing.T) {
+	conn, peer, socket := connect(t)
 	var group yield.Group
-	socket := yield.NewSocket(raw)
 	await := func(isStuck bool) {
 		t.Helper()
 		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {

@@ -90,7 +90,7 @@ type (
 	TCPInfo struct {
 		State                                                                   uint8
 		Data_segs_out, Dsack_dups, Last_ack_recv, Last_data_recv, Total_retrans uint32
-		Min_rtt, Notsent_bytes, Sacked, Snd_mss                                 uint32
+		Min_rtt, Notsent_bytes, Sacked, Snd_mss, Snd_wnd, Unacked               uint32
 		Bytes_acked                                                             uint64
 	}
 )
