@@ -14,6 +14,9 @@ After a pause, a resend that had waited in its socket was told `the command was 
 **Fix.** Before it sends a write without an id, the proxy notes the time in a cell of a mapped file, chosen by the write's hash. A stop in order removes the file.
 A proxy that finds one makes suspects of the writes of its last seconds, and refuses those for 15 s. One that has stood still for its timeout does so too, if a client that was waiting has hung up.
 
+A second tester (a model) then had 50 clients send their pipelines *during* a pause, and 40,000 of 50,000 increments ran twice. Those first attempts were in no cell, and only what was read within two ticks counted as old.
+Now no write without an id runs for one timeout after a stall, or while long backlogs are still being met. By then a refusal has reset each connection that its client has closed: `TestNoWriteRunsThatWasSentDuringAPause`.
+
 | Other way | Why not |
 | --- | --- |
 | Refuse every write for that time | Simpler, but each crash would add 15 s to the outage of all writes. |

@@ -95,11 +95,10 @@ func (p *proxy) mostClients() int {
 func (c *client) Received(in []byte) (used int) {
 	p := c.proxy
 	now := p.net.Now()
-	p.noticeStall(now)
+	c.hearMore(c.sentAt(now, len(in)))
 	if c.isKnown {
 		c.heard = now
 	}
-	c.hearMore(now)
 	for used < len(in) && !c.isEnding && !c.mustWait() {
 		limit := respio.MaxRequest
 		if !c.isKnown {
@@ -127,7 +126,7 @@ func (c *client) Received(in []byte) (used int) {
 
 // reject refuses a command that cannot be read, given the words that could.
 func (c *client) reject(o respio.Outcome, first [][]byte) {
-	if c.overruns(writesOnce) { // it may have an id
+	if c.overruns(writesOnce, false) { // it may have an id
 		c.isEnding = o == respio.Malformed
 		return
 	} else if o == respio.Malformed || !c.isKnown {

@@ -120,8 +120,9 @@ func (c *client) run(args [][]byte) (taken bool) {
 		own = locals[string(name)]
 		cmd.arity = own.arity
 	}
+	isSuspect := c.mayBeResend(cmd.effect, args)
 	switch {
-	case c.overruns(cmd.effect):
+	case c.overruns(cmd.effect, isSuspect):
 	case !isDeclared && respio.IsHTTP(name):
 		c.reject(respio.Malformed, nil)
 	case !isDeclared && own.run == nil:
@@ -139,8 +140,10 @@ func (c *client) run(args [][]byte) (taken bool) {
 			return false
 		}
 		c.say(e.Buf)
-	case c.mayBeResend(cmd.effect, args):
+	case isSuspect:
 		c.refuse(c.recode(cmd.effect, errSuspect))
+	case cmd.effect.mayDouble() && c.heard < p.drainsUntil:
+		c.deny(cmd, errStalled)
 	case p.isStopping:
 		c.deny(cmd, errStopping)
 	default:

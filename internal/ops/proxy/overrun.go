@@ -28,11 +28,11 @@ type pipeline struct {
 func (c *client) isAtRest() bool { return len(c.owed) == 0 && len(c.overrun) == 0 && !c.isMidway }
 
 // hearMore notes that bytes have come, which may begin a pipeline.
-func (c *client) hearMore(now time.Duration) {
+func (c *client) hearMore(sentAt time.Duration) {
 	if c.isMidway {
 		return
 	} else if len(c.overrun) == 0 && (len(c.owed) == 0 || c.piece < shortPiece) {
-		c.beganAt, c.mayDouble = now, false
+		c.beganAt, c.mayDouble = sentAt, false
 	}
 	c.piece = 0
 }
@@ -43,8 +43,11 @@ func (c *client) hasOverrun() bool {
 }
 
 // overruns counts a command in its pipeline, and reports whether it has been put among those to refuse.
-func (c *client) overruns(e effect) bool {
+func (c *client) overruns(e effect, mayHaveRun bool) bool {
 	c.mayDouble = c.mayDouble || c.isTimedWhole && e != reads && e != writesOnce
+	if mayHaveRun {
+		e = writesOnce // whose error denies no earlier attempt
+	}
 	if c.hasOverrun() {
 		c.overrun = append(c.overrun, e)
 	}

@@ -33,6 +33,9 @@ const (
 // hasID reports whether the command may be its client's retry of one that has run.
 func (e effect) hasID() bool { return e == writesOnce || e == writesBriefly }
 
+// mayDouble reports whether nothing would keep its client's resend from running too.
+func (e effect) mayDouble() bool { return e != reads && !e.hasID() }
+
 // request is a command for one group, or a reply of the proxy's own that waits for its turn.
 type request struct {
 	client   *client // nil for a command about a session

@@ -14,11 +14,16 @@ import (
 
 // If the proxy is killed, or stands still until a library gives up, that library sends its last writes again. A resend has
 // the bytes of a write that came just before. So those are suspect for a while: they are not run, and their outcome is unknown.
+//
+// What was sent during a stall waits in sockets, and its client may have given up on it. So no write without an id runs for a
+// moment after one. A reply to a connection that its client has closed ends it, with all that it still held.
 
 // resendsWithin is how soon a library resends once the proxy serves again. With their defaults, redis-py waits up to 8 s, and ioredis 5.2.
 const resendsWithin = 15 * time.Second
 
 const errSuspect = respio.ErrEarlier + "the proxy was interrupted just after the same write, so this may be its library's resend"
+
+const errStalled = errNotRun + "the proxy has stood still, and its client may have given up on it"
 
 // suspicion is the proxy's part in that.
 type suspicion struct {
@@ -26,7 +31,8 @@ type suspicion struct {
 	suspectUntil time.Duration // 0 if no write is suspect
 	// The proxy last stood still between these times.
 	stalledAt, wokeAt time.Duration
-	awaitsHangUp      bool // no client has been seen to give up at that
+	drainsUntil       time.Duration // what is read until then may have been sent meanwhile
+	awaitsHangUp      bool          // no client has been seen to give up at that
 }
 
 // reach is how long before an interruption a write that is resent can have come: with the start of its pipeline.
@@ -57,7 +63,7 @@ func (p *proxy) noticeStall(now time.Duration) {
 	if p.recent == nil || now < since+tickEvery+p.Timeout {
 		return
 	}
-	p.stalledAt, p.wokeAt = since, now
+	p.stalledAt, p.wokeAt, p.drainsUntil = since, now, now+p.Timeout
 	for _, c := range p.clients {
 		c.hadWritten = c.wroteAt != 0 && c.wroteAt+p.reach() >= since
 	}
@@ -71,10 +77,7 @@ func (p *proxy) tickSuspicion(now time.Duration) {
 	if p.noticeStall(now); p.recent == nil {
 		return
 	}
-	if p.awaitsHangUp && p.tickedAt < p.wokeAt+p.Timeout && slices.ContainsFunc(p.clients, (*client).mayHaveGivenUp) {
-		p.expectResends()
-		p.awaitsHangUp = false
-	}
+	p.watchHangUps(now)
 	if p.suspectUntil != 0 && now >= p.suspectUntil {
 		p.suspectUntil = 0
 		p.recent.acquit()
@@ -82,9 +85,36 @@ func (p *proxy) tickSuspicion(now time.Duration) {
 	p.recent.setTime(now)
 }
 
+// watchHangUps keeps the last writes suspect until their clients have given up, or it is clear that none has.
+func (p *proxy) watchHangUps(now time.Duration) {
+	hasNoReplyYet := func(c *client) bool { return c.hadWritten && len(c.overrun) > 0 }
+	switch {
+	case !p.awaitsHangUp:
+	case slices.ContainsFunc(p.clients, (*client).mayHaveGivenUp):
+		p.awaitsHangUp = false
+		p.expectResends()
+	case now < p.drainsUntil || slices.ContainsFunc(p.clients, hasNoReplyYet):
+		p.suspectUntil = max(p.suspectUntil, now+tickEvery)
+	default:
+		p.awaitsHangUp = false
+	}
+}
+
+// sentAt gives the earliest time at which the client can have sent some bytes that have come now.
+// While long backlogs are still being met for the first time, the sockets are not drained.
+func (c *client) sentAt(now time.Duration, size int) time.Duration {
+	p := c.proxy
+	if p.noticeStall(now); now >= p.drainsUntil || c.heard >= p.wokeAt || !c.isKnown {
+		return now
+	} else if size >= largeSize {
+		p.drainsUntil = now + p.Timeout
+	}
+	return p.stalledAt
+}
+
 // mayBeResend notes a command, and reports whether it must not run.
 func (c *client) mayBeResend(e effect, args [][]byte) bool {
-	if e == reads || e.hasID() {
+	if !e.mayDouble() || !c.isKnown {
 		return false
 	}
 	c.wroteAt = c.heard

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -69,4 +70,36 @@ func TestAPauseAtWhichNoWriterGivesUpLeavesNoWriteSuspect(t *testing.T) {
 	patient.out = nil
 	patient.send("add b 1\nget b\n")
 	w.expect(patient, "+OK", bulk("0011"))
+}
+
+// The proxy needs many ticks to read what is in its sockets, and meets the last connection late.
+func TestNoWriteRunsThatWasSentDuringAPause(t *testing.T) {
+	w := newWorld(t, "")
+	var clients []*wire
+	for range 4 {
+		clients = append(clients, w.connect(""))
+	}
+	w.now += time.Minute
+	for _, c := range clients {
+		c.send(strings.Repeat("add b 1\n", largeSize))
+		w.pass(timeout / 2)
+		c.send("add b 2\n")
+	}
+	w.pass(timeout)
+	w.expect(w.connect("add b 3\nget b\n"), "+OK", bulk("3"))
+}
+
+// It gets no reply while it sends, and so does not learn of the hang-up until the end.
+func TestALongPipelineThatAPauseHasCutStaysSuspectUntilItHasBeenRead(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.connect("client setinfo lib-name go-redis\nadd b 1\nadd")
+	w.pass(tickEvery)
+	w.now += time.Minute
+	for range 2 * timeout / tickEvery {
+		c.send(" b 2\nadd")
+		w.pass(tickEvery)
+	}
+	c.sever()
+	w.pass(timeout)
+	w.expect(w.connect("add b 1\nget b\n"), "-"+errSuspect, bulk("1"))
 }
