@@ -56,6 +56,7 @@ type conn struct {
 	replySize int           // of recent large replies, fading
 	stretch   int           // bytes since it was last at rest
 	pins      map[int]pin   // by group
+	readSlots map[int]bool  // of a pipeline that has been taken in part; see keepReads
 	holdFor   time.Duration // the reply to the gateway's own command that is being run waits this long
 	rushed    int           // one more than the slot whose readers it last waited for, or 0
 	asks      int           // ASKs that no ASKING has followed
@@ -128,6 +129,7 @@ func (c *conn) Received(p []byte) (used int) {
 		used = len(p)
 	}
 	c.partial = len(p) - used
+	c.keepReads()
 	if c.barred && !c.gone {
 		c.release()
 	}

@@ -131,7 +131,7 @@ func (c *conn) takeShort(p []byte) (used int) {
 	var l *lane
 	for used < len(p) && !c.owedMost() {
 		s, size := r.codec.parseShort(p[used:], &r.shortArgs)
-		if s == nil || c.isShutOut(s.form) || c.owed > 0 && s.form.writes && c.resendsPipelines() {
+		if s == nil || c.isShutOut(s.form) || c.mayFollowRead(s.form) {
 			break
 		}
 		values := declare.Values(r.shortArgs[:s.args])

@@ -109,3 +109,16 @@ func TestALibraryThatResendsPipelinesGetsNoWriteBehindAReadOfItsSlot(t *testing.
 		}
 	}
 }
+
+func TestAPipelinesReadIsRememberedUntilItsLastPiece(t *testing.T) {
+	r := newRig("")
+	r.router.cluster.StrictLibraries = true
+	r.send("client setinfo lib-name go-redis\nget b\nfcall once")
+	(&fakeNode{Gateway: r.Gateway}).answerAll(reply{kind: "int", n: 1})
+	if got := r.gives(" 1 b id 60 incr b"); got != "-"+errReread+"\r\n" {
+		t.Errorf("the rest of the pipeline gave %q", got)
+	}
+	if got := r.gives("fcall once 1 b id 60 incr b"); got[0] == '-' {
+		t.Errorf("the next gave %q", got)
+	}
+}

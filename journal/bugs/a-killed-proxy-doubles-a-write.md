@@ -27,7 +27,8 @@ Now no write without an id runs for one timeout after a stall, or while long bac
 **Tests.** `TestNoLibraryDoublesAWriteWhenTheProxyIsKilled` runs the real libraries. `TestAWriteThatIsResentAfterAKillOfTheProxyDoesNotRunAgain` and `TestAWriteThatIsResentAfterAPauseOfTheProxyDoesNotRunAgain` also failed without the fix.
 With a real pause of 2 s, redis-py with a timeout of 1 s got 2 for its one increment from the proxy of 0.5.0. It now gets `outcome unknown`, and the key has 1.
 
-**Cost.** A checksum for each write, and 1 MiB of `/dev/shm`, which a killed proxy leaves behind. After an interruption, a counter that was in use takes no increment of the same amount without an id for 15 s.
-The file has 262,144 cells, so after 10,000 different writes a second, about a quarter of all others are refused too.
+**Cost.** A checksum for each write, and 4 MiB of `/dev/shm`, which a killed proxy leaves behind. After an interruption, a counter that was in use takes no increment of the same amount without an id for 15 s.
+At first a cell kept no hash, and a tester had 31% of all new writes refused after 14,000 a second. Now only a bucket of four that overflows suspects others.
+`TestAllRecentWritesAreSuspectAndFewOthers` allows 1% at that rate. By calculation it is about 40% at 80,000 a second.
 
 **Still open** for a resend that reaches a proxy without that file, as on another machine, and for a library that is set to wait over 15 s. `TestAProxyOnAnotherMachineDoublesNoWrite` is expected to fail.

@@ -6,7 +6,8 @@
 
 **Cause.** The library sent the whole pipeline again. The write repeated its first reply, but the read ran anew.
 
-**Fix.** Unless `strict_writes=false`, go-redis and redis-py get an error for a write behind an unanswered read of its slot, or of its payee's. That happens without any fault, so an application finds out at once.
+**Fix.** Unless `strict_writes=false`, go-redis and redis-py get an error for a write behind their pipeline's read of its slot, or of its payee's. That happens without any fault, so an application finds out at once.
+At first only unanswered reads counted, and a second tester (a model) passed that with 70 commands between. Reads are now kept while more bytes wait.
 
 | Other way | Why not |
 | --- | --- |
@@ -14,8 +15,8 @@
 | Fail such reads only for a while after an election | Connections also break without one. |
 | Refuse ioredis too | All its callers share a connection, and a node cannot tell their calls from a pipeline. Any two that met at a key would fail. |
 
-**Tests.** `TestALibraryThatResendsPipelinesGetsNoWriteBehindAReadOfItsSlot`. `TestIORedisResendsNoReadBehindALaterWrite` is expected to fail.
+**Tests.** `TestAPipelinesReadIsRememberedUntilItsLastPiece` and `TestALibraryThatResendsPipelinesGetsNoWriteBehindAReadOfItsSlot`. `TestIORedisResendsNoReadBehindALaterWrite` is expected to fail.
 
-**Cost.** Such pipelines go through the proxy, or in two parts, also if the read and the write are for different keys of one slot. The callers that go-redis's automatic pipelining puts together can be refused so too.
+**Cost.** Such pipelines go through the proxy, or in two parts, also if the read and the write are for different keys of one slot. The callers that go-redis's automatic pipelining puts together are refused so too: 13 to 23% of that tester's writes. The fix stays, since a wrong balance is worse than a refusal.
 
-**Still open** for other libraries that resend, with `strict_writes=false`, after a kill of the proxy, and for a pipeline so long that its read is answered before its write has arrived.
+**Still open** for other libraries that resend, with `strict_writes=false`, after a kill of the proxy, and for a pipeline that the network cuts exactly between two commands.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -13,12 +14,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A cell has the second in which a write with its hash last came, counted from 1, or else 0 or suspect.
 const (
-	cells    = 1 << 18
-	fileSize = 4 * (1 + cells)
+	buckets  = 1 << 17
+	ways     = 4 // the cells of a bucket
+	fileSize = (1 + buckets*ways) * int64(unsafe.Sizeof(cell{}))
 	suspect  = 1 << 31
+	anyHash  = 0
 )
+
+// cell stands for the writes with one hash. That is anyHash if its bucket has overflowed.
+type cell struct {
+	hash uint32
+	at   uint32 // the second in which the last came, counted from 1; or 0; or suspect
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -28,7 +36,7 @@ type recentWrites struct {
 	path   string
 	mapped []byte
 	now    *uint32 // the second of the last tick
-	cells  []uint32
+	cells  []cell
 }
 
 // openRecent maps the file, which it creates if need be.
@@ -48,12 +56,12 @@ func openRecent(path string) (*recentWrites, error) {
 	if _, err := f.WriteAt(make([]byte, max(fileSize-info.Size(), 0)), info.Size()); err != nil {
 		return nil, err
 	}
-	mapped, err := unix.Mmap(int(f.Fd()), 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapped, err := unix.Mmap(int(f.Fd()), 0, int(fileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("mapping %s: %w", path, err)
 	}
-	words := unsafe.Slice((*uint32)(unsafe.Pointer(&mapped[0])), 1+cells)
-	return &recentWrites{path, mapped, &words[0], words[1:]}, nil
+	cells := unsafe.Slice((*cell)(unsafe.Pointer(&mapped[0])), 1+buckets*ways)
+	return &recentWrites{path, mapped, &cells[0].at, cells[1:]}, nil
 }
 
 // close also removes the file, unless the next process needs it.
@@ -68,27 +76,41 @@ func (r *recentWrites) close(isNeeded bool) error {
 
 func (r *recentWrites) setTime(now time.Duration) { *r.now = 1 + uint32(now/time.Second) }
 
-// note records a write, unless it is suspect.
-func (r *recentWrites) note(args [][]byte) (isSuspect bool) {
+// oldest gives the first second that is within some time of the last tick.
+func (r *recentWrites) oldest(within time.Duration) uint32 {
+	return uint32(max(int64(*r.now)-int64(within/time.Second)-1, 1))
+}
+
+// note records a write for some time, unless it is suspect.
+func (r *recentWrites) note(args [][]byte, keep time.Duration) (isSuspect bool) {
 	var hash uint32
 	for _, arg := range args {
 		hash = crc32.Update(hash, castagnoli, arg)
 	}
-	cell := &r.cells[hash%cells]
-	if *cell != suspect {
-		*cell = *r.now
+	bucket, oldest := r.cells[hash%buckets*ways:][:ways], r.oldest(keep)
+	fits := func(c cell) bool { return c.at >= oldest && (c.hash == hash || c.hash == anyHash) }
+	if slices.ContainsFunc(bucket, func(c cell) bool { return fits(c) && c.at == suspect }) {
+		return true
 	}
-	return *cell == suspect
+	if i := slices.IndexFunc(bucket, func(c cell) bool { return c.hash == hash && fits(c) }); i >= 0 {
+		bucket[i].at = *r.now
+	} else if i := slices.IndexFunc(bucket, func(c cell) bool { return c.at < oldest }); i >= 0 {
+		bucket[i] = cell{hash, *r.now}
+	} else {
+		i = max(slices.IndexFunc(bucket, func(c cell) bool { return c.at != suspect }), 0)
+		bucket[i] = cell{anyHash, max(bucket[i].at, *r.now)}
+	}
+	return false
 }
 
 // suspectLast makes suspects of the writes that came within some time of the last tick, forgets the others, and reports whether there is any.
 func (r *recentWrites) suspectLast(within time.Duration) (hasAny bool) {
-	from := max(int64(*r.now)-int64(within/time.Second)-1, 1)
-	for i, cell := range r.cells {
-		if int64(cell) >= from {
-			r.cells[i], hasAny = suspect, true
+	oldest := r.oldest(within)
+	for i, c := range r.cells {
+		if c.at >= oldest {
+			r.cells[i].at, hasAny = suspect, true
 		} else {
-			r.cells[i] = 0
+			r.cells[i].at = 0
 		}
 	}
 	return hasAny
@@ -96,9 +118,9 @@ func (r *recentWrites) suspectLast(within time.Duration) (hasAny bool) {
 
 // acquit ends all suspicion.
 func (r *recentWrites) acquit() {
-	for i, cell := range r.cells {
-		if cell == suspect {
-			r.cells[i] = 0
+	for i, c := range r.cells {
+		if c.at == suspect {
+			r.cells[i].at = 0
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (c *client) mayBeResend(e effect, args [][]byte) bool {
 		return false
 	}
 	c.wroteAt = c.heard
-	return c.proxy.recent.note(args)
+	return c.proxy.recent.note(args, c.proxy.reach())
 }
 
 // mayHaveGivenUp reports whether the client has ended a connection on which it may have awaited a reply during the last stall.

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -102,4 +103,23 @@ func TestALongPipelineThatAPauseHasCutStaysSuspectUntilItHasBeenRead(t *testing.
 	c.sever()
 	w.pass(timeout)
 	w.expect(w.connect("add b 1\nget b\n"), "-"+errSuspect, bulk("1"))
+}
+
+func TestAllRecentWritesAreSuspectAndFewOthers(t *testing.T) {
+	for writes, mostOthers := range map[int]int{100_000: 1000, 2 * buckets * ways: 2 * buckets * ways} { // the second overflows
+		r := newWorld(t, "").recent
+		suspects := func(value string) (count int) {
+			for i := range writes {
+				if r.note([][]byte{strconv.AppendInt(nil, int64(i)*2654435761, 36), []byte(value)}, time.Second) {
+					count++
+				}
+			}
+			return count
+		}
+		suspects("old")
+		r.suspectLast(time.Second)
+		if repeats, others := suspects("old"), suspects("new"); repeats < writes || others > mostOthers {
+			t.Errorf("of %d writes, %d repeats and %d others are suspect", writes, repeats, others)
+		}
+	}
 }
