@@ -227,6 +227,8 @@ func TestSimulateSendsEveryCommandOfTheStore(t *testing.T) {
 	dir := design(t, "../designs/kv")
 	const disabled = "IsDisabled(r.body, logLevel)"
 	edit(t, filepath.Join(dir, "Intake.tla"), "if ("+disabled, "if ("+disabled+` \/ (r.body.op = "decrby" /\ r.seq % 2 = 0)`)
+	// A GET must not ride with a write that may be refused.
+	edit(t, filepath.Join(dir, "Intake.tla"), "IN IsAlwaysLogged(c)", `IN c.op # "decrby" /\ IsAlwaysLogged(c)`)
 	s := simulate(t, 0, dir, "--seeds", "8")
 	for _, c := range s.Commands {
 		if c.Judged == 0 || c.Sent == 0 {
