@@ -14,3 +14,5 @@ And a host that had taken the new secret before the roster gave it to a folder o
 **Cost.** After a removal by 0.5.0, folders enrol only once `rotate finish` has ended that machine's secret.
 
 **Test.** `TestWhichFoldersAreGivenALaterSecret`.
+
+An independent tester (a model) of this fix met that cost in two runs of two, by enrolling before the rotation. The manual now gives the order. `status` still does not say that a folder was passed over.
