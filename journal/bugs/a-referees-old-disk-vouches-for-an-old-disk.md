@@ -8,10 +8,12 @@
 
 **Fix.** A referee keeps each position in memory too. It counts towards such a majority only while the two agree. Otherwise all referees must answer, and the three disks that know of a write are then more than a minority.
 
-**Cost.** A write to memory for each report. If a referee has rebooted while the host was down, the host needs the other three, where any three did before.
+**What the first fix missed.** A second tester showed both. A referee's note of a start on another computer goes back in the same way, so a host served on its first computer. Such a referee now answers as if it had that note.
+And one whose `/dev/shm` was emptied while it ran counted for nobody. The process now remembers what it has stored.
+
+**Cost.** A write to memory for each report. If a referee has rebooted while the host was down, the host needs the other three, where any three did before. A host that has only restarted then asks as after a reboot.
 
 **Left.** A node that is its whole group confirms once one neighbour has heard. If both go back, every machine has the bits of a power cut of those two, as when [all disks go back](an-old-disk-looks-like-a-power-cut.md).
 Waiting for both neighbours would stop the node whenever either is down, and three old disks would still do it.
-By reading, a referee's note of a start on another computer can go back in the same way. A host that returns to its first computer could then pass, if the other referees that have the note are silent.
 
 **Test.** `TestAPositionThatMayHaveGoneBackDoesNotStandForASilentReferees` in `freshness`. It tests the referee's answer, and not real hosts.

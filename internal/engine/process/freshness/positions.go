@@ -54,7 +54,7 @@ type Position struct {
 	Flushed *record.Receipt `json:"flushed"`
 	// Booted says that the referee's own disk has been accepted, and that Flushed cannot have gone back with it.
 	Booted bool `json:"booted"`
-	// Contested says that it has noted a start since the last report.
+	// Contested says that it has noted a start since the last report, or that such a note may have gone back with its disk.
 	Contested bool `json:"contested,omitempty"`
 	// MayGoBack says that its setting of old_disks is not 0.
 	MayGoBack bool `json:"may_go_back,omitempty"`
@@ -68,8 +68,9 @@ type Referee struct {
 	// Booted is to be set after the host's boot.
 	Booted atomic.Bool
 
-	mu     sync.Mutex             // for the files' contents too
-	latest map[Seat]io.ReadWriter // of each host's streams
+	mu     sync.Mutex               // for the files' contents too
+	latest map[Seat]io.ReadWriter   // of each host's streams
+	told   map[Seat]*record.Receipt // the last that this process has stored, since a logout may take the twins
 }
 
 func heardSuffix(of Seat) string { return fmt.Sprintf(".heard-%d.%d", of.Host, of.Generation) }
@@ -79,10 +80,13 @@ func (r *Referee) file(of Seat) string { return r.onDisk(heardSuffix(of)) }
 // twin has the last report too, in memory. The file is no part of the referee's log, so nothing else shows that it has not gone back.
 func (r *Referee) twin(of Seat) string { return r.inMemory(heardSuffix(of)) }
 
-// isCurrent reports whether a stored position is known to be the last that the referee was told.
+// isCurrent reports whether a stored position is known to be the last that the referee was told. It needs the lock.
 func (r *Referee) isCurrent(of Seat, stored *record.Receipt) bool {
-	content, _ := os.ReadFile(r.twin(of)) // without it, nothing is known
-	last := record.ReadReceipt(content)
+	last := r.told[of]
+	if last == nil {
+		content, _ := os.ReadFile(r.twin(of)) // without it, nothing is known
+		last = record.ReadReceipt(content)
+	}
 	return stored == nil && last == nil || stored != nil && last != nil && *stored == *last
 }
 
@@ -98,7 +102,7 @@ func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) err
 	defer func() { _ = twin.Close() }()
 	r.mu.Lock()
 	if r.latest == nil {
-		r.latest = map[Seat]io.ReadWriter{}
+		r.latest, r.told = map[Seat]io.ReadWriter{}, map[Seat]*record.Receipt{}
 	}
 	r.latest[of] = stream
 	r.mu.Unlock()
@@ -111,6 +115,7 @@ func (r *Referee) Keep(of Seat, stream io.ReadWriter, isAllowed func() bool) err
 		r.mu.Lock()
 		isLatest := r.latest[of] == stream
 		if isLatest {
+			r.told[of] = record.ReadReceipt(report)
 			_, _ = twin.WriteAt(report, 0)
 			_, err = f.WriteAt(report, 0)
 		}
@@ -163,7 +168,9 @@ func (r *Referee) Position(_ context.Context, of Question) (Position, error) {
 	} else if err == nil && of.Note && !p.Contested {
 		err = r.contest(of.Seat)
 	}
-	p.Booted = p.Booted && r.isCurrent(of.Seat, p.Flushed)
+	if !r.isCurrent(of.Seat, p.Flushed) {
+		p.Booted, p.Contested = false, true
+	}
 	return p, err
 }
 

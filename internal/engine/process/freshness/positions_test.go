@@ -74,7 +74,7 @@ func TestANotedStartContestsAReportUntilTheNext(t *testing.T) {
 	kept := make(chan error)
 	go func() { kept <- referee.Keep(seat, theirs, func() bool { return true }) }()
 	ask := func(note bool) bool {
-		restarted := &Referee{Host: referee.Host}
+		restarted := &Referee{Host: referee.Host, told: referee.told} // as its twins would say
 		p, err := restarted.Position(t.Context(), Question{Seat: seat, Note: note})
 		if noError(t, err); p.Flushed == nil {
 			t.Fatal("the report is gone")
@@ -103,7 +103,7 @@ func TestAPositionThatMayHaveGoneBackDoesNotStandForASilentReferees(t *testing.T
 		noError(t, errors.Join(send(own, &record.Receipt{Place: record.Place{Position: position}}), own.Close(), <-kept))
 	}
 	expect := func(when string, isCurrent bool) {
-		if p, err := referee.Position(t.Context(), Question{Seat: seat, Note: true}); err != nil || p.Flushed == nil || p.Booted != isCurrent {
+		if p, err := referee.Position(t.Context(), Question{Seat: seat, Note: true}); err != nil || p.Flushed == nil || p.Booted != isCurrent || !isCurrent && !p.Contested {
 			t.Errorf("%s it answers %+v, %v", when, p, err)
 		}
 	}
@@ -115,9 +115,12 @@ func TestAPositionThatMayHaveGoneBackDoesNotStandForASilentReferees(t *testing.T
 	noError(t, errors.Join(err, os.WriteFile(referee.file(seat), snapshot, 0o600)))
 	expect("on an old disk", false)
 	noError(t, errors.Join(os.RemoveAll(referee.Machine.WitnessDir()), referee.Machine.PrepareWitnesses()))
+	referee = &Referee{Host: referee.Host}
+	referee.Booted.Store(true)
 	expect("after a reboot", false)
+	noError(t, os.RemoveAll(referee.Machine.WitnessDir()))
 	tell(3)
-	expect("once it has been told again", true)
+	expect("once it has been told again, though a logout has taken the twin's folder", true)
 }
 
 func TestOutputsWaitUntilHalfOfTheRefereesHaveTheirFlush(t *testing.T) {
