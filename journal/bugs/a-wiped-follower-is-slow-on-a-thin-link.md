@@ -32,7 +32,9 @@ The shared round trip was not timed by itself.
 
 **Tests.** `TestOnlyALongBacklogOnAThinNetworkCrowdsALink`, `TestAHostHearsOfACrowdedLinkUntilTheNewsStop` and `TestOnlyASocketThatLeadsToACrowdedMachineGivesWay` have the parts, and `TestThinLinks` the whole.
 
-**What is left.** That worst case has only 3 s to spare in the test's minute. The checkers' reports do not give way, and took up to 180 KB/s. Compression would save only a third of them.
+**What is left.** That worst case has no time to spare in the test's minute, so the test can still fail.
+It passed unchanged in two runs, whose slowest trials took 24 s and 60.0 s. Two more, side by side on three busy cores, were cut off after ten minutes while a checker of each was minutes behind.
+The checkers' reports do not give way, and took up to 180 KB/s. Compression would save only a third of them.
 A host that shares no group with the sender and the follower is not told, and goes by delay alone.
 
 **Cost.** A checker on the follower's machine falls behind meanwhile, and so does a standby's copy there. A machine that is lost then may leave a gap. Links have a new kind of frame, which is sent only to hosts that offer to take it.
