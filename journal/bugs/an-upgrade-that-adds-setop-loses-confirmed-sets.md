@@ -11,8 +11,10 @@ The tester's script takes the refusal for a failed set-up.
 
 **Dropped.** Logging runs under an op of the library's own. It would need a level, and not mend the logs that 0.5.0 has written.
 
-**What is left.** If one upgrade takes `SetOp` out and a second changes `SetAllOp`, a machine that is away for both, or goes back to a disk from before them, can still meet an old run. That was not tried.
+**A hole in the first fix.** It compared only two versions, and its hint advised taking `SetOp` out in one upgrade and changing `SetAllOp` in a second. An independent tester (a model) did so while a machine was away. That machine met the old runs on its return, and as leader had lost 748 of 748 and 996 of 996 confirmed keys of its group. So the refusal now counts every version that the folder has kept, and a rolling upgrade notes the op in `packed.txt` among the new version's sources, for machines that join later. Waiting for every machine instead would not cover an old disk.
+
+**What is left.** A folder that has neither the version with `SetOp` nor that note cannot know of the runs: that of a machine which joined after 0.5.0 took `SetOp` out, for one. The second fix has a unit test, and was not run on a cluster.
 
 **Data.** Replicas that were old during such an upgrade lack the keys.
 
-**Test.** `TestNoReplicaMeetsRunsOfWritesUnderAnOpThatItLacks`.
+**Tests.** `TestNoReplicaMeetsRunsOfWritesUnderAnOpThatItLacks`, `TestRunsOfWritesOutliveTheVersionThatLoggedThem`.

@@ -337,7 +337,7 @@ func (r *roller) prepareMachine(ctx context.Context, host int) error {
 		err = r.admin.Send(ctx, host, r.tool)
 	}
 	for _, bundle := range r.bundles {
-		mayHaveGrown := bundle.Design[versions.InitialFile] != nil || bundle.Design[shapesFile] != nil
+		mayHaveGrown := bundle.Design[versions.InitialFile] != nil || bundle.Design[shapesFile] != nil || bundle.Design[packedFile] != nil
 		if err == nil && (mayHaveGrown || !slices.Contains(has.Stored, bundle.Schema.Hash)) {
 			err = r.admin.Send(ctx, host, bundle.upload)
 		}

@@ -123,9 +123,15 @@ func (f *Folder) passShapesOn(source, target *version) error {
 	if err != nil || len(shapes) == 0 {
 		return err
 	}
-	target.design[shapesFile], _ = json.Marshal(shapes) // its types cannot fail
+	text, _ := json.Marshal(shapes) // its types cannot fail
+	return f.addToSources(target, shapesFile, text)
+}
+
+// addToSources gives a version one more file, also where the folder has stored it already.
+func (f *Folder) addToSources(target *version, name string, text []byte) error {
+	target.design[name] = text
 	if !f.versions().Has(target.hash()) {
 		return nil
 	}
-	return f.versions().KeepDesign(target.hash(), map[string][]byte{shapesFile: target.design[shapesFile]})
+	return f.versions().KeepDesign(target.hash(), map[string][]byte{name: text})
 }

@@ -164,6 +164,8 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 			return nil, err
 		} else if err := f.passShapesOn(source, target); err != nil {
 			return nil, err
+		} else if err := f.passPackingOn(source, target); err != nil {
+			return nil, err
 		}
 	}
 	if err := r.run(ctx); err != nil {
@@ -371,7 +373,7 @@ func (f *Folder) requireFit(source, target *version, stop bool) error {
 func (f *Folder) keepMeaning(source, target *version, stop bool) error {
 	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(source, target), keepFixLevel(source, target))
 	if from, _ := f.versions().UnderWay(); err == nil && from == "" { // one that an earlier release began must have a way out
-		err = cmp.Or(requireNewNames(source, target), keepPacking(source, target, stop))
+		err = cmp.Or(requireNewNames(source, target), f.keepPacking(source, target, stop))
 	}
 	return err
 }
