@@ -91,10 +91,25 @@ func TestAPlainResizeEndsTheSecretWhenTheRepairerIsLost(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, guardedGroup)
 	f.killRepair()
+	// The other machines would finish the repair too. m4's supervisor has a node to start, so its repairs are only locked out.
+	f.eventually("m2's supervisor has gone", func() bool { return !f.signal("m2", machine.SupervisorLock("m2"), syscall.SIGKILL) })
+	for _, name := range []string{"m2", "m4"} {
+		f.eventually(name+" can repair nothing", func() bool {
+			lock, err := machine.Lock(f.dir(name), "tool")
+			if err != nil {
+				f.signal(name, "tool", syscall.SIGKILL)
+				return false
+			}
+			t.Cleanup(func() { lock.Release() })
+			return true
+		})
+	}
 	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
 	f.awaitWhole()
 	f.requireSaid(f.instep("resize").ends(0), "No longer in the cluster: m3")
-	f.awaitNewSecret()
+	if c := f.open("m2"); !c.WasRemoved("m3") || c.AcceptsDeparted() {
+		t.Error("m3 is still in the cluster, or its secret works")
+	}
 }
 
 // The spare is away for the repairer's only try, and another machine makes the next.
