@@ -10,46 +10,43 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A lost machine at the peak leaves a gap](a-lost-machine-at-the-peak-leaves-a-gap.md)
 - [The verdict falls behind where hosts fill a machine](the-verdict-falls-behind-on-pinned-hosts.md)
 - [A resize at the peak stalls groups, and every verdict](a-resize-at-the-peak-stalls-groups.md)
-- [A replacement's letter is called unsent while the old machine runs on](a-replacements-letter-is-unsent-for-a-while.md)
 - [A wiped follower did not catch up over a thin link](a-wiped-follower-is-slow-on-a-thin-link.md)
 - [Copies beyond their budget can leave a gap](copies-beyond-their-budget-leave-a-gap.md)
 - [A partition of over a minute left a gap for good](a-long-partition-leaves-a-gap.md)
 - [`trust` during the upgrade from 0.4.0 leaves a row out](trust-during-an-upgrade-leaves-a-row-out.md)
-- [`trust` could leave a payer locked, and a repeat paid twice](trust-can-leave-a-payer-locked.md)
 - [A real client's value can stop a plain design's node for good](a-real-clients-value-stops-a-node.md)
 - [A letter of over 64 MiB blocked a durable mailbox for good](large-letter-blocks-a-durable-mailbox.md)
-- [An old run of `trust` that was cut short makes a later one refuse](an-old-cut-trust-refuses-a-later-one.md)
-- [A node whose snapshot was given up kept its group from electing](a-hollow-node-blocks-an-election.md)
 - [A power cut before a host's first boot cost it its founding](a-power-cut-spoils-the-founding.md)
 - [A migration's rule on a large variable passes the memory budget](a-rule-reads-a-large-variable-whole.md)
-- [An upgrade holds whole programs in a host's memory](an-upgrade-holds-whole-programs.md)
 - [Reads of large values that a new leader has not seen stall its other clients](unseen-large-reads-stall-a-group.md)
 - [A command that a user added kept a snapshot from ending](an-added-command-stalls-a-snapshot.md)
-- [One dead machine keeps a planned cluster from being founded](a-dead-machine-blocks-the-founding.md)
 - [A dead referee keeps a majority down after a reboot](a-dead-referee-keeps-a-majority-down.md)
 - [A machine's commands are inlined into very long methods](a-machine-is-inlined-into-long-methods.md)
 - [A library's key prefix sent money to another account](a-key-prefix-sends-a-transfer-to-another-account.md)
-- [A write doubles if the proxy is killed or paused](a-killed-proxy-doubles-a-write.md)
+- [A write doubled if the proxy was killed or paused](a-killed-proxy-doubles-a-write.md)
 - [A pipeline behind a locked payer fills the gateway's window](a-pipeline-behind-a-locked-payer-fills-the-gateways-window.md)
-- [A reader of a locked payer holds up its covered debits](a-reader-of-a-locked-payer-holds-up-its-covered-debits.md)
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](failover-doubles-increments.md)
 - [phpredis took a read that timed out for a missing key](phpredis-reads-a-timeout-as-a-missing-key.md)
 - [A map with two nodes of one group can count it twice](two-masters-count-a-group-twice.md)
 - [One wrong declaration stopped a group for good](a-changed-command-stops-a-group-for-good.md)
-- [A lone node's first disk passes while its former referees are silent](a-first-disk-passes-while-former-referees-are-silent.md)
-- [A folder that watches a repair keeps the ended secret](a-folder-that-watches-a-repair-keeps-the-ended-secret.md)
-- [A timeout in a second round trip gives each request the last one's reply](a-late-message-in-a-second-round-trip-passes.md)
-- [A client that numbers its requests is refused for a message that it drops](a-numbered-client-that-counts-tries-is-refused.md)
-- [A late message passes if the client takes a fresh one after it](a-second-round-trip-hides-a-late-message.md)
-- [An interrupted repair never ended the secret](an-interrupted-repair-never-ends-the-secret.md)
 - [An old disk that no copy went beyond passed as a lost tail](an-old-disk-looks-like-a-power-cut.md)
 - [ioredis can reorder a pipeline that is redirected](ioredis-reorders-a-redirected-pipeline.md)
 - [Flushes of over a second left writes unknown, and made elections long](slow-flushes-leave-writes-unknown.md)
-- [`split` refuses a right design whose model's client keeps its `conn`](split-refuses-any-client-that-keeps-its-conn.md)
-- [`trust` went without an offered last copy once the rebuilt node had a term](trust-ignores-the-last-copy-once-the-new-node-has-a-term.md)
-- [`Try` misses an error in a macro that reads an earlier part of its `||`](try-misses-a-macro-behind-a-simultaneous-assignment.md)
-- [`build` refuses a macro under `Try` that keeps a ghost](try-refuses-a-macro-that-keeps-a-ghost.md)
-- [If two nodes answer one message, requests get earlier ones' replies](two-mirrors-answer-one-message.md)
+- [A departed machine's cluster file could enrol for every later secret](a-departed-machines-file-enrols-for-later-secrets.md)
+- [The repeat of a forgotten transfer gets `NOFUNDS`](a-forgotten-transfers-repeat-gets-nofunds.md)
+- [`check` passes a client that branches on a late message and then reads the same mailbox](a-late-verdict-in-a-shared-inbox-books-a-fraud.md)
+- [One queued debit makes a healthy store refuse its payer's readers](a-queued-debit-starves-its-payers-readers.md)
+- [A resent pipeline read its own later write](a-resent-pipeline-with-ids-reads-its-later-writes.md)
+- [A clock that sways ends a lifetime early](a-swaying-clock-ends-a-lifetime-early.md)
+- [`check` passes a client that reads a used answer again with `CHOOSE`](a-used-answer-in-a-growing-set-passes.md)
+- [A write of unknown outcome could land behind its client's command for another group](a-write-of-unknown-outcome-lands-behind-one-for-another-group.md)
+- [A copy of a folder that only earlier releases have run in passes for the original](an-unmarked-copy-passes-for-the-original.md)
+- [An upgrade that added `SetOp` and `SetAllOp` lost confirmed writes](an-upgrade-that-adds-setop-loses-confirmed-sets.md)
+- [`check` refuses some right clients that number their requests](numbered-clients-are-refused-as-late.md)
+- [One `TIME` closes the way back to 0.4.0](one-time-command-closes-the-way-back-to-0-4-0.md)
+- [Replaced machines that return as a majority confirm writes](replaced-machines-return-as-a-majority.md)
+- [`Try` misses an error in a plain part of `||` that follows a macro](try-misses-a-plain-part-behind-a-macro.md)
+- [`build` refuses a `Try` over several macros in one `||` as too large](try-over-several-macros-explodes-the-build.md)
 
 ## Limits that no fix can remove
 
@@ -61,6 +58,38 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [On XFS, a copy that was made after a power cut passed for the latest](a-copy-made-after-a-power-cut-on-xfs-passes-for-the-latest.md)
+- [One dead machine kept a planned cluster from being founded](a-dead-machine-blocks-the-founding.md)
+- [A lone node's first disk passes while its former referees are silent](a-first-disk-passes-while-former-referees-are-silent.md)
+- [A folder that watches a repair keeps the ended secret](a-folder-that-watches-a-repair-keeps-the-ended-secret.md)
+- [A node whose snapshot was given up kept its group from electing](a-hollow-node-blocks-an-election.md)
+- [A timeout in a second round trip gives each request the last one's reply](a-late-message-in-a-second-round-trip-passes.md)
+- [A letter from an overlooked log was called unsent](a-letter-from-an-overlooked-log-is-called-unsent.md)
+- [A client that numbers its requests is refused for a message that it drops](a-numbered-client-that-counts-tries-is-refused.md)
+- [A reader of a locked payer held up its covered debits](a-reader-of-a-locked-payer-holds-up-its-covered-debits.md)
+- [A referee's old disk vouched for another old disk](a-referees-old-disk-vouches-for-an-old-disk.md)
+- [A replacement's letter was called unsent while the old machine ran on](a-replacements-letter-is-unsent-for-a-while.md)
+- [After a restart, a host confirmed what no referee had heard of](a-restart-confirms-what-no-referee-has-heard.md)
+- [A restore took rows of a table that the design lacks](a-restore-takes-rows-of-a-table-that-the-design-lacks.md)
+- [A referee that returned stopped a node, for a loss that had been accepted](a-returning-referee-stops-a-node-for-an-accepted-loss.md)
+- [A reversal dropped what was written to a new table](a-reversal-drops-what-was-written-to-a-new-table.md)
+- [A late message passes if the client takes a fresh one after it](a-second-round-trip-hides-a-late-message.md)
+- [go-redis's scan for a tag found no keys](a-tagged-scan-of-go-redis-finds-nothing.md)
+- [An interrupted repair never ended the secret](an-interrupted-repair-never-ends-the-secret.md)
+- [An old run of `trust` that was cut short made a later one refuse](an-old-cut-trust-refuses-a-later-one.md)
+- [An upgrade holds whole programs in a host's memory](an-upgrade-holds-whole-programs.md)
+- [Outside the library, a node's `Encode` dropped parts of a value](encode-drops-parts-outside-the-library.md)
+- [A fault of the name servers refused logins, and could stall a host](logins-need-a-name-server.md)
+- [node-redis scanned a group twice after a failover](node-redis-scans-a-group-twice.md)
+- [After a `trust` of old disks, a forgotten settle confirmed a new transfer](old-disks-let-a-forgotten-settle-confirm-a-transfer.md)
+- [`split` refuses a right design whose model's client keeps its `conn`](split-refuses-any-client-that-keeps-its-conn.md)
+- [The first sum of outputs after a checkpoint was not compared](the-first-sum-of-outputs-after-a-base-is-not-compared.md)
+- [The proxy took go-redis's full-duplex stream for one long pipeline](the-proxy-refuses-go-redis-full-duplex-calls.md)
+- [`trust` could leave a payer locked, and a repeat paid twice](trust-can-leave-a-payer-locked.md)
+- [`trust` went without an offered last copy once the rebuilt node had a term](trust-ignores-the-last-copy-once-the-new-node-has-a-term.md)
+- [`Try` misses an error in a macro that reads an earlier part of its `||`](try-misses-a-macro-behind-a-simultaneous-assignment.md)
+- [`build` refuses a macro under `Try` that keeps a ghost](try-refuses-a-macro-that-keeps-a-ghost.md)
+- [If two nodes answer one message, requests get earlier ones' replies](two-mirrors-answer-one-message.md)
 - [A command took silence for the word that no machine had joined](a-command-goes-by-a-folder-that-nobody-confirmed.md)
 - [A copied cluster file took `old_disks` back for good](a-copied-cluster-file-takes-old-disks-back-for-good.md)
 - [A `DeleteOp` with a word that is no key passed the gate](a-deleteop-with-another-word-never-deletes.md)
@@ -241,7 +270,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [One contained recursion ended the check](one-contained-recursion-ends-the-check.md)
 - [One cut link made two machines repair each other](one-cut-link-makes-two-rival-repairs.md)
 - [One overlooked record voids a migration's field](one-overlooked-record-voids-a-migrations-field.md)
-- [One `TIME` closes the way back to 0.4.0](one-time-command-closes-the-way-back-to-0-4-0.md)
 - [`FCALL outcome` did not give the reply of a `SETNX` that was spelt with `FCALL`](outcome-of-a-nested-setnx-is-not-its-reply.md)
 - [`--redact` left recorded values in the reasons of gaps](redact-leaves-values-in-a-gaps-reason.md)
 - [redis-rb applied a write twice through the proxy](redis-rb-doubles-a-write-through-the-proxy.md)
