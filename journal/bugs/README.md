@@ -58,6 +58,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [The library's gate found a planted stalled snapshot by luck](the-gate-found-a-stalled-snapshot-by-luck.md)
 - [On XFS, a copy that was made after a power cut passed for the latest](a-copy-made-after-a-power-cut-on-xfs-passes-for-the-latest.md)
 - [One dead machine kept a planned cluster from being founded](a-dead-machine-blocks-the-founding.md)
 - [A lone node's first disk passes while its former referees are silent](a-first-disk-passes-while-former-referees-are-silent.md)

@@ -31,9 +31,9 @@ func TestEveryPlantIsCaught(t *testing.T) {
 			if len(checks) == 0 {
 				t.Fatalf("the store's settings do not list %s", plant.Config)
 			}
-			// Each worker compiles the design, so only the searches that take millions of steps get many.
+			// Each worker compiles the design, so only the searches that take long get many.
 			workers := 2
-			if slices.Contains([]string{"three.cfg", "leaders.cfg", "succession.cfg"}, plant.Config) {
+			if slices.Contains([]string{"three.cfg", "leaders.cfg", "succession.cfg", "transfer.cfg"}, plant.Config) {
 				workers = 8
 			}
 			found, err := check.All(t.Context(), p, checks, check.Options{Options: explore.Options{Workers: workers, NoTrace: true}})
