@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -37,7 +39,10 @@ func TestAnUploadComesInPiecesAndTakesNoMoreMemoryForMoreMachines(t *testing.T) 
 	runtime.ReadMemStats(&before)
 	failed := Each(make([]int, machines), func(host int) error { return c.Send(t.Context(), host, upload) })
 	runtime.ReadMemStats(&after)
-	if taken := after.TotalAlloc - before.TotalAlloc; len(failed) > 0 || received.Load() < machines*size || taken > 15*size {
+	// The race detector empties pools and copies slices, so what is allocated under it is not the product's.
+	build, _ := debug.ReadBuildInfo()
+	isPlain := !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if taken := after.TotalAlloc - before.TotalAlloc; len(failed) > 0 || received.Load() < machines*size || isPlain && taken > 15*size {
 		t.Errorf("sending %d bytes allocated %d, and these failed: %v", received.Load(), taken, failed)
 	}
 }
