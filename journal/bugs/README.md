@@ -47,6 +47,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Replaced machines that return as a majority confirm writes](replaced-machines-return-as-a-majority.md)
 - [`Try` misses an error in a plain part of `||` that follows a macro](try-misses-a-plain-part-behind-a-macro.md)
 - [`build` refuses a `Try` over several macros in one `||` as too large](try-over-several-macros-explodes-the-build.md)
+- [Copies of logs filled the disk, and the store refused writes](copies-of-logs-fill-the-disk-and-stop-writes.md)
 
 ## Limits that no fix can remove
 
@@ -249,7 +250,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [`ASK` and a close ended the process of an application on ioredis](ask-and-close-crashes-an-ioredis-application.md)
 - [Chosen ids confirm a transfer that never runs](chosen-ids-confirm-a-transfer-that-never-runs.md)
 - [Code that reads a variable in `level_gates` is no edit](code-that-reads-a-level-gate-is-no-edit.md)
-- [Copies of logs filled the disk, and the store refused writes](copies-of-logs-fill-the-disk-and-stop-writes.md)
 - [`verify --design` passed steps that it never held against that design](design-flag-passes-steps-from-before-an-upgrade-unjudged.md)
 - [A folder of evidence kept a secret that still worked](evidence-keeps-a-secret-that-still-works.md)
 - [Failed rotations and a join kept a machine from the roster](failed-rotates-and-a-join-keep-a-machine-from-the-new-password.md)

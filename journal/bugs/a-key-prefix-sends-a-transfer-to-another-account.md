@@ -28,3 +28,5 @@ Asking whether the payee exists does not help: a missing key counts as 0, and th
 **Cost.** Other clients without a prefix must count all keys in calls such as `user:{a}` paying `{b}`. So must ioredis and node-redis for `customer:{a}` paying `merchant:{b}`, unless they say `CLIENT NO-PREFIX ON`.
 
 **Tests.** `TestACallMeansTheSameInEachSpelling`, `TestACallWhoseKeysMayHaveMissedAPrefixIsRefused` and `TestALibraryThatCanAddAPrefixNamesNoKeyThatLacksOne`. `TestALibraryThatGivesNoNamePaysNoKeyWithoutItsPrefix` is expected to fail.
+
+The case's script writes directly with ioredis, which a new cluster refuses. It is right on a cluster with `--no-strict-writes`.

@@ -16,3 +16,5 @@ Pausing every stream at the budget was not built: the check may be waiting for t
 **Cost.** A checker that cannot keep up on a small disk gets its gap sooner.
 
 **Test.** `TestACopyBeyondItsBudgetWaitsForItsCheck`.
+
+**Still open.** The case showed `OOM` again in one run of four on `cdb674c7`, for under 8 s, when the copies had taken 264 of 500 MiB. The cause was not traced, and no test shows it.

@@ -9,3 +9,5 @@
 **Fix.** None is loaded once the context has ended, and the result is `incomplete`.
 
 **Test.** `TestAMachineIsJudgedOnlyByChecksThatHoldOfIt/interrupted`.
+
+The case's script now stops in its set-up. Its change of an error's text is found unsafe, and `upgrade` ends, before the script sends its first signal.
