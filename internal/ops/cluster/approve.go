@@ -80,7 +80,7 @@ func (f *Folder) approveRestart(ctx context.Context, o Options, built *build.Res
 		} else if err != nil {
 			source = target // it must still fit the layout
 		}
-		if err := f.keepMeaning(source, target, true); err != nil {
+		if err := f.keepMeaning(ctx, source, target, true); err != nil {
 			return nil, err
 		}
 		if o.isReversal && source.Schema.Level == target.Schema.Level { // or else the hosts refuse a level that is in use

@@ -201,8 +201,8 @@ func TestAChangeMayNotHaveTheNameOfAnOldOp(t *testing.T) {
 	old := compiled(tipMachine(t, "", ""))
 	for _, name := range []string{`"pay"`, `"credit"`} {
 		next := compiled(tipMachine(t, name, "count"))
-		requireRefusal(t, f.requireFit(old, next, false), "lists "+name)
-		requireRefusal(t, f.requireFit(next, old, true), "lists "+name)
+		requireRefusal(t, f.requireFit(t.Context(), old, next, false), "lists "+name)
+		requireRefusal(t, f.requireFit(t.Context(), next, old, true), "lists "+name)
 	}
-	succeed(t, f.requireFit(old, compiled(tipMachine(t, `"limit"`, "count")), false)) // only an operator's order has that op
+	succeed(t, f.requireFit(t.Context(), old, compiled(tipMachine(t, `"limit"`, "count")), false)) // only an operator's order has that op
 }

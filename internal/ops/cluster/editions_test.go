@@ -30,7 +30,7 @@ func TestManyCommandsOfTheLastReleaseAreNotTakenForItsFixes(t *testing.T) {
 	f := &Folder{}
 	f.Cluster = &deploy.Cluster{Ports: 8, Dir: t.TempDir()}
 	const hint = `set FixEdition = "9"`
-	requireRefusal(t, f.keepMeaning(released, overlapping, false), hint)
-	requireRefusal(t, f.keepMeaning(apart, overlapping, false), hint)
-	succeed(t, f.keepMeaning(released, apart, false), keepCommands(released, apart), keepFixLevel(apart, released))
+	requireRefusal(t, f.keepMeaning(t.Context(), released, overlapping, false), hint)
+	requireRefusal(t, f.keepMeaning(t.Context(), apart, overlapping, false), hint)
+	succeed(t, f.keepMeaning(t.Context(), released, apart, false), keepCommands(released, apart), keepFixLevel(apart, released))
 }

@@ -27,7 +27,7 @@ func TestAChangeKeepsTheCommandsThatItsLevelLeavesOn(t *testing.T) {
 	// The cluster has no hosts, so only the designs are compared.
 	f := &Folder{}
 	f.Cluster = &deploy.Cluster{Ports: 8}
-	fit := func(source, target *version) error { return f.requireFit(source, target, false) }
+	fit := func(source, target *version) error { return f.requireFit(t.Context(), source, target, false) }
 	if err := fit(earlier, stock); err == nil || !strings.Contains(err.Error(), `"save"`) {
 		t.Errorf("a higher level without the commands gave %v", err)
 	}

@@ -1,14 +1,19 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
 )
 
@@ -16,7 +21,7 @@ import (
 // A replica with another SetAllOp takes that for a client's command, and drops the writes.
 
 // packedFile is among the sources of a version without a SetOp, and has the op under which an earlier one logged runs.
-// A machine that joins later does not get that version.
+// A machine that was away meanwhile does not get that version.
 const packedFile = "packed.txt"
 
 // packing is how a version logs such runs.
@@ -47,12 +52,70 @@ func (v *version) hasPacked(op string) bool {
 	return err == nil && own.packs && own.op == op
 }
 
+// hasPackedIn is hasPacked for a folder of sources. One that cannot be opened was not stored whole, and so has never run.
+func hasPackedIn(dir, op string) bool {
+	p, err := project.Open(dir)
+	return err == nil && (&version{Version: mixed.Version{Project: p}}).hasPacked(op)
+}
+
 // mayHaveRuns reports whether a log may have runs under an op. A machine that is away, or an old disk, keeps them for any time.
-func (f *Folder) mayHaveRuns(running *version, op string) bool {
-	return running.hasPacked(op) || slices.ContainsFunc(f.versions().WithSources(), func(hash string) bool {
-		p, err := project.Open(f.VersionDesign(hash)) // one that cannot be read was not stored whole, and so has never run
-		return err == nil && (&version{Version: mixed.Version{Project: p}}).hasPacked(op)
-	})
+// Any folder may have missed a version, so to rule them out it needs those of every machine.
+func (f *Folder) mayHaveRuns(ctx context.Context, running *version, op string) (bool, error) {
+	own := f.versions().WithSources()
+	if running.hasPacked(op) || slices.ContainsFunc(own, func(hash string) bool { return hasPackedIn(f.VersionDesign(hash), op) }) {
+		return true, nil
+	} else if f.Local() {
+		return false, nil
+	}
+	seen := map[string]bool{}
+	for _, hash := range own {
+		seen[hash] = f.versions().Has(hash)
+	}
+	var unknown error
+	for _, name := range f.machinesOf(f.HostIDs()) {
+		found, err := f.hasPackedOn(ctx, name, op, seen)
+		if found {
+			return true, nil
+		} else if err != nil && unknown == nil {
+			unknown = &Unfinished{fmt.Sprintf("Nothing was changed: SetAllOp can change only if no version of the cluster has had a SetOp, "+
+				"and %s did not tell which versions it has: %v\nRun instep upgrade while every machine is up, or keep SetAllOp as it is.", name, err)}
+		}
+	}
+	return false, unknown
+}
+
+// hasPackedOn is hasPacked for the versions of a machine, but for those that have been seen whole. It adds to them.
+func (f *Folder) hasPackedOn(ctx context.Context, machine, op string, seen map[string]bool) (bool, error) {
+	scratch, err := os.MkdirTemp("", "instep-designs-")
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = os.RemoveAll(scratch) }()
+	files := mirror.FilesAt(ctx, f.admin, f.HostsOf(machine))
+	there := new(deploy.Cluster) // its paths are relative
+	stored, err := fs.ReadDir(files, filepath.Dir(there.VersionDir("any")))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil // it has had only the version that runs
+	}
+	for i, entry := range stored {
+		hash := entry.Name()
+		if !entry.IsDir() || seen[hash] {
+			continue
+		}
+		_, noBinary := fs.Stat(files, there.VersionBinary(hash)) // that is stored last
+		design, err := designAt(files, hash)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		dir := filepath.Join(scratch, strconv.Itoa(i))
+		if err := errors.Join(err, os.Mkdir(dir, 0o700), writeFiles(dir, design)); err != nil {
+			return false, err
+		} else if hasPackedIn(dir, op) {
+			return true, nil
+		}
+		seen[hash] = noBinary == nil
+	}
+	return false, err
 }
 
 // passPackingOn notes among a target's sources that the logs may have runs, if it makes none itself.
@@ -69,16 +132,19 @@ func (f *Folder) passPackingOn(source, target *version) error {
 
 // keepPacking refuses a change of the SetAllOp if a replica could meet a run that another version has logged.
 // Those of the source and of earlier versions stay in the logs, also after a full stop.
-func (f *Folder) keepPacking(source, target *version, stop bool) error {
+func (f *Folder) keepPacking(ctx context.Context, source, target *version, stop bool) error {
 	if source == target || !source.IsOnLibrary() || !target.IsOnLibrary() {
 		return nil
 	}
 	before, sourceErr := source.packing()
 	after, targetErr := target.packing()
-	switch err := errors.Join(sourceErr, targetErr); {
-	case err != nil || before.op == after.op:
+	if err := errors.Join(sourceErr, targetErr); err != nil || before.op == after.op {
 		return err
-	case f.mayHaveRuns(source, before.op):
+	}
+	switch hasRuns, err := f.mayHaveRuns(ctx, source, before.op); {
+	case err != nil:
+		return err
+	case hasRuns:
 		return fmt.Errorf("nothing was changed: the logs may have runs of writes as %q, which a design with the SetAllOp %q would drop\n"+
 			"    hint: keep SetAllOp as it is; it cannot change once a version of the cluster has had a SetOp", before.op, after.op)
 	case after.packs && !stop:

@@ -131,7 +131,7 @@ func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) 
 	}
 	var landings []landing
 	if converts {
-		if err := f.requireFit(source, target, o.Stop); err != nil {
+		if err := f.requireFit(ctx, source, target, o.Stop); err != nil {
 			return nil, errors.Join(err, f.doubtAboutData(s, target))
 		} else if err := keepTables(s, source, target, o.Build.Project == nil); err != nil {
 			return nil, err
@@ -346,9 +346,9 @@ func (f *Folder) embeds() bool {
 }
 
 // requireFit refuses what can be seen to fail before any host is touched.
-func (f *Folder) requireFit(source, target *version, stop bool) error {
+func (f *Folder) requireFit(ctx context.Context, source, target *version, stop bool) error {
 	const embedded = "some hosts are embedded in other programs, which instep cannot replace"
-	if err := f.keepMeaning(source, target, stop); err != nil {
+	if err := f.keepMeaning(ctx, source, target, stop); err != nil {
 		return err
 	} else if f.embeds() && f.Local() {
 		return &NeedsStop{Reason: embedded}
@@ -370,10 +370,10 @@ func (f *Folder) requireFit(source, target *version, stop bool) error {
 }
 
 // keepMeaning refuses a change after which stored data or logged entries would mean something else, checked or not.
-func (f *Folder) keepMeaning(source, target *version, stop bool) error {
+func (f *Folder) keepMeaning(ctx context.Context, source, target *version, stop bool) error {
 	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(source, target), keepFixLevel(source, target))
 	if from, _ := f.versions().UnderWay(); err == nil && from == "" { // one that an earlier release began must have a way out
-		err = cmp.Or(requireNewNames(source, target), f.keepPacking(source, target, stop))
+		err = cmp.Or(requireNewNames(source, target), f.keepPacking(ctx, source, target, stop))
 	}
 	return err
 }
