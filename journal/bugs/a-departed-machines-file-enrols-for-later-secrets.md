@@ -15,4 +15,4 @@ And a host that had taken the new secret before the roster gave it to a folder o
 
 **Test.** `TestWhichFoldersAreGivenALaterSecret`.
 
-An independent tester (a model) of this fix met that cost in two runs of two, by enrolling before the rotation. The manual now gives the order. `status` still does not say that a folder was passed over.
+An independent tester (a model) of this fix met that cost in two runs of two, by enrolling before the rotation. The manual now gives the order, and `status` has a line for as long as that secret works, which `TestARotationFirstEndsTheSecretOfARemovedMachine` tests. Hosts of 0.5.0 do not report their secrets, so the folder's own file must have the old one too.

@@ -472,7 +472,14 @@ func TestARotationFirstEndsTheSecretOfARemovedMachine(t *testing.T) {
 	succeed(t, f.revise(t.Context(), func(c *deploy.Cluster) (*deploy.Cluster, error) { return c.Settle("new") }))
 	f.spread(t.Context())
 	old := f.Secret
+	advises := func() bool { return strings.Contains(f.Status(t.Context()).String(), "no folder can enrol") }
+	if !advises() {
+		t.Error("status does not say that the removed machine's secret works")
+	}
 	succeed(t, f.RotatePassword(t.Context(), "second"))
+	if advises() {
+		t.Error("status says that the removed machine's secret still works")
+	}
 	for m := range 3 {
 		if file := f.file(m); file.Secret == old || len(file.OtherSecrets) > 0 || file.Password != "second" {
 			t.Errorf("machine %d has the password %q, and may give it for the removed machine's secret", m, file.Password)

@@ -100,6 +100,12 @@ func (f *Folder) findDepartedSecret(ctx context.Context) bool {
 	return isFound.Load() || len(silent) == len(hosts) && f.AcceptsDeparted()
 }
 
+// showsDepartedSecret reports whether both the folder's file and some host take the secret of a machine that has left.
+// The hosts alone cannot show it, since those of release 0.5.0 do not say which secrets they take.
+func (f *Folder) showsDepartedSecret(s *Status) bool {
+	return f.AcceptsDeparted() && slices.ContainsFunc(s.reports, func(r *admin.Report) bool { return r != nil && r.OldestSecret < f.Departures() })
+}
+
 // isOfRemovedMachine reports whether hosts have run in the folder, and all of those have left with their machines.
 func (f *Folder) isOfRemovedMachine() bool {
 	own := slices.DeleteFunc(slices.Clone(f.Hosts), func(h deploy.Host) bool { return !f.WasStarted(h.ID) })

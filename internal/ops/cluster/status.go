@@ -44,6 +44,8 @@ type Status struct {
 	Outages  []Outage       `json:"outages,omitempty"`
 	// Recordings has those of the hosts that answered.
 	Recordings []Recording `json:"recordings"`
+	// DepartedSecret says that the secret of a machine which has left still works. No folder can enrol meanwhile.
+	DepartedSecret bool `json:"departed_secret,omitempty"`
 	// Verdict is set by WithVerdict.
 	Verdict *verdict.Summary `json:"verdict,omitempty"`
 	// ListsAll has String list every node, however many there are.
@@ -223,6 +225,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		}
 	}
 	s.Machines = s.machineStates()
+	s.DepartedSecret = f.showsDepartedSecret(s)
 	f.noteLastCopies(ctx, s)
 	return s
 }

@@ -75,6 +75,10 @@ func (s *Status) String() string {
 	for _, o := range outages {
 		fmt.Fprintf(&text, "\nto open %d of the groups: %s", len(o.Groups), o.Remedy)
 	}
+	if s.DepartedSecret {
+		text.WriteString("\nthe secret of a machine that has left still works, so no folder can enrol for the next one: " +
+			`run "instep rotate finish", and then copy cluster.toml to your other folders`)
+	}
 	if s.Verdict != nil {
 		fmt.Fprintf(&text, "\n%s", s.Verdict)
 	}
