@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,12 +34,31 @@ func (r *reader) completeShapes(stated map[string]string) {
 	r.isGuessed, r.Tables = r.Tables == nil && len(stated) == 0, shapes
 }
 
+// upgradeError is a kind of ErrUnavailable, with an upgrade for its reason.
+type upgradeError string
+
+func (e upgradeError) Error() string { return string(e) }
+
+func (upgradeError) Unwrap() error { return ErrUnavailable }
+
+func (r *reader) fitsAnyDesign() bool { return len(r.contents.Rows)+len(r.contents.Messages) == 0 }
+
+// requireSameFit fails if the design is no longer that which requireFit has judged.
+func (r *reader) requireSameFit(ctx context.Context, o *Options) error {
+	if r.fitsAnyDesign() || o.HasChanged == nil {
+		return nil
+	} else if changed, err := o.HasChanged(ctx); !changed {
+		return err
+	}
+	return upgradeError("an upgrade has changed the cluster meanwhile, so the file may no longer fit")
+}
+
 // requireFit refuses a file that the cluster's design would misread, or could load only in part.
 func (r *reader) requireFit(o Options) error {
-	if len(r.contents.Rows) == 0 && len(r.contents.Messages) == 0 {
+	if r.fitsAnyDesign() {
 		return nil
 	} else if o.InUpgrade && len(r.contents.Alarms)+len(r.contents.Messages) > 0 {
-		return fmt.Errorf("the file has alarms or messages, and an upgrade of the cluster must be finished or reversed first: %w", ErrUnavailable)
+		return upgradeError("the file has alarms or messages, and an upgrade of the cluster must be finished or reversed first")
 	} else if o.Abilities == nil {
 		return errors.New("the design that the cluster runs could not be read, so it is not known whether the file fits that\n" +
 			"    hint: try again, or use the folder from which the cluster was upgraded")
@@ -79,7 +99,7 @@ func (r *reader) requireTables(o Options) error {
 		case !slices.Contains(o.Declared, table):
 			return fmt.Errorf("the file has %s, which the cluster's design does not know\n    hint: %s", rows, hint)
 		case o.InUpgrade && o.Tables[table] != releasedShapes[table]: // every version with rows has those
-			return fmt.Errorf("the file has %s, and an upgrade of the cluster must be finished or reversed first: %w", rows, ErrUnavailable)
+			return upgradeError("the file has " + rows + ", and an upgrade of the cluster must be finished or reversed first")
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -129,5 +130,36 @@ func TestAClaimHasATimeOnlyForHostsThatTakeOne(t *testing.T) {
 		})
 		_, err := Restore(t.Context(), fileWith(t, "", ""), cluster.Options)
 		must(t, err)
+	}
+}
+
+func TestARestoreDoesNotEndIfAnUpgradeHasComeSinceItsCheck(t *testing.T) {
+	t.Parallel()
+	for _, isLoaded := range []bool{false, true} {
+		cluster := newFakeCluster(t)
+		cluster.Abilities = &Abilities{Rows: true}
+		cluster.HasChanged = func(context.Context) (changed bool, _ error) {
+			for id := range cluster.fakes {
+				cluster.with(id, func(g *fakeGroup) { changed = changed || g.loading && (!isLoaded || g.loaded > 0) })
+			}
+			return changed, nil
+		}
+		file := shapedFile(t, header{}, pack(pack("_t", "a"), "1"), "")
+		if _, err := Restore(t.Context(), file, cluster.Options); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("with keys loaded: %v, it gave %v", isLoaded, err)
+		} else if !isLoaded {
+			cluster.requireServes(t)
+		}
+		for id := range cluster.fakes {
+			cluster.with(id, func(g *fakeGroup) {
+				if g.loading != isLoaded {
+					t.Errorf("with keys loaded: %v, group %d is loading: %v", isLoaded, id, g.loading)
+				}
+			})
+		}
+		cluster.HasChanged = func(context.Context) (bool, error) { return false, nil }
+		_, err := Restore(t.Context(), file, cluster.Options)
+		must(t, err)
+		cluster.requireServes(t, "a")
 	}
 }

@@ -46,6 +46,8 @@ type Options struct {
 	ClaimsTime, UndatedMessages bool
 	// InUpgrade says that some replicas may know less than Abilities says.
 	InUpgrade bool
+	// HasChanged asks the hosts whether an upgrade has gone further since all this was told. It may be nil.
+	HasChanged func(context.Context) (bool, error)
 	// KeepTables makes the cluster remember further shapes.
 	KeepTables func(map[string]string) error
 	// Patience is how long a group may go without answering.

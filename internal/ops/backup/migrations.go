@@ -42,7 +42,7 @@ func listed(migrations []string) string {
 func (o *Options) requireUnchanged(ctx context.Context, before []string) error {
 	now, err := o.Migrations(ctx)
 	if err == nil && before != nil && !slices.Equal(now, before) {
-		return fmt.Errorf("an upgrade has migrated the cluster's data meanwhile: %w", ErrUnavailable)
+		return upgradeError("an upgrade has migrated the cluster's data meanwhile")
 	}
 	return err
 }

@@ -99,10 +99,20 @@ func (r *restorer) restore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// An upgrade that gives something up first reads the data, which it cannot do from here on.
+	if err := r.requireSameFit(ctx, r.groups[0].Options); err != nil {
+		states, unknown := statesOf(ctx, r.groups)
+		if unknown == nil && !slices.ContainsFunc(loaded, func(pairs int64) bool { return pairs > 0 }) {
+			unknown = r.withdraw(ctx, states)
+		}
+		return errors.Join(err, unknown)
+	}
 	if err := r.load(ctx, loaded); err != nil {
 		return r.unlessOvertaken(ctx, err)
 	}
 	if err := r.groups[0].requireUnchanged(ctx, r.migrations); err != nil {
+		return err
+	} else if err := r.requireSameFit(ctx, r.groups[0].Options); err != nil {
 		return err
 	}
 	finish := []string{declare.FinishCommand, r.run, strconv.FormatInt(r.epoch(time.Now()), 10)}

@@ -39,7 +39,16 @@ func (f *Folder) DescribeData(ctx context.Context, report *admin.Report, o *back
 		return err
 	}
 	o.Abilities, o.Tables, o.Declared = &abilities[v.Schema.Level], tables, declared
-	o.UndatedMessages, o.InUpgrade = v.IsOnLibrary() && fixes == never, f.Status(ctx).isInUpgrade(v, sessions)
+	first := f.Status(ctx)
+	o.UndatedMessages, o.InUpgrade = v.IsOnLibrary() && fixes == never, first.isInUpgrade(v, sessions)
+	o.HasChanged = func(ctx context.Context) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, o.Patience)
+		defer cancel()
+		return deploy.AsUser(func() (bool, error) {
+			s, err := f.await(ctx, func(s *Status) (bool, error) { return s.hasChangedSince(first, v) || s.isUp(), nil })
+			return s.hasChangedSince(first, v), err
+		})
+	}
 	o.KeepTables = func(shapes map[string]string) error {
 		_, err := deploy.AsUser(func() (any, error) { return nil, f.noteShapes(shapes) })
 		return err
@@ -77,6 +86,16 @@ func designAt(files fs.FS, hash string) (map[string][]byte, error) {
 // A node below the level sessions does not count: its group takes no restore until its level has risen.
 func (s *Status) isInUpgrade(v *version, sessions int64) bool {
 	return slices.ContainsFunc(s.Nodes, func(n Node) bool { return isAbove(n, sessions-1) && (n.Design != v.hash() || s.awaitsLevel(n)) })
+}
+
+// hasChangedSince reports whether some node runs neither v nor a version of an earlier status, or its group has lowered its level since.
+// Only a node that serves shows that, since another may be catching up.
+func (s *Status) hasChangedSince(earlier *Status, v *version) bool {
+	return slices.ContainsFunc(s.Nodes, func(n Node) bool {
+		isKnown := n.Design == "" || n.Design == v.hash() || slices.ContainsFunc(earlier.Nodes, func(e Node) bool { return e.Design == n.Design })
+		level, counts := levelOf(n)
+		return !isKnown || n.Serving && counts && slices.ContainsFunc(earlier.Group(n.Group), func(e Node) bool { return isAbove(e, level) })
+	})
 }
 
 // ClaimsTime reports whether every host that answers takes a time with a restore's claim.
