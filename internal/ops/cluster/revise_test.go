@@ -7,8 +7,10 @@ import (
 	"sync"
 	"testing"
 
+	"instep/internal/checker/mixed"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/placement"
+	"instep/runtime/schema"
 )
 
 func joinOf(name string) func(*deploy.Cluster) (*deploy.Cluster, error) {
@@ -110,4 +112,21 @@ func TestAnAbandonedRepairRemovesNoMachineThatIsBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnUpgradeDoesNotCallMovedNodesDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	succeed(t, f.revise(t.Context(), joinOf("spare")))
+	f.spread(t.Context())
+	v := &version{Version: mixed.Version{Schema: &schema.Schema{}}}
+	r := newRoller(f.Folder, v, v, UpgradeOptions{})
+	const why = "1 of 3 nodes are down"
+	requireRefusal(t, r.stalled(t.Context(), why), why)
+
+	f.stop(2)
+	succeed(t, f.file(0).revise(t.Context(), func(c *deploy.Cluster) (*deploy.Cluster, error) {
+		return must(c.Resize([]string{"spare"}, []string{"m2"})).Fork([]int{2}, placement.Rebuilding)
+	}))
+	requireRefusal(t, r.stalled(t.Context(), why), "nodes have moved")
 }

@@ -115,7 +115,7 @@ func (r *roller) drive(ctx context.Context) error {
 	_, err := r.await(ctx, func(s *Status) (bool, error) {
 		done, err := r.look(ctx, s)
 		if err == nil && !done && time.Since(r.advanced) > r.Timeout {
-			err = r.unfinished(r.waitsFor)
+			err = r.stalled(ctx, r.waitsFor)
 		}
 		return done, err
 	})
@@ -130,6 +130,15 @@ func (r *roller) unfinished(why string) error {
 		return errors.New(why)
 	}
 	return &Unfinished{fmt.Sprintf("The upgrade is not finished: %s.\nRun the same command to go on, or undo it with: %s", why, r.undoCommand())}
+}
+
+// stalled is unfinished after a wait in vain. Nodes that have moved seem to be down, so why is then untrue.
+func (r *roller) stalled(ctx context.Context, why string) error {
+	before := slices.Clone(r.Nodes)
+	if r.TryFollowMoves(context.WithoutCancel(ctx)) == nil && !slices.EqualFunc(before, r.Nodes, func(a, b deploy.Node) bool { return a.Host == b.Host }) {
+		why = "nodes have moved to other machines meanwhile"
+	}
+	return r.unfinished(why)
 }
 
 // awaitLatecomers gives the machines without which the last upgrade finished the time to take that.
