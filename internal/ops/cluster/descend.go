@@ -98,7 +98,7 @@ func (r *roller) lowerTo(ctx context.Context, level int64) error {
 		return len(r.limitLevels(ctx, s, level)) == 0 && !isHigher && s.isUp(), r.reviveHosts()
 	})
 	if late, isLate := errors.AsType[*NotReady](err); isLate {
-		return r.stalled(ctx, "not all groups have taken the level that it needs; " + late.Last.summary())
+		return r.stalled(ctx, "not all groups have taken the level that it needs; "+late.Last.summary())
 	}
 	return err
 }
