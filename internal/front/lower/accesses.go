@@ -10,13 +10,11 @@ import (
 // This file lets Try contain what fails behind a mapping macro: a send to an address that no node has, and an error in a
 // design's own macro that is compiled in place. Only the settings say which accesses are of those kinds.
 
-// triedAccess is a read or a write through a mapping macro in the block of a Try.
+// triedAccess is a statement in the block of a Try that reads or writes through a mapping macro.
 type triedAccess struct {
 	builder *stepBuilder
-	stmt    ir.Stmt
-	earlier []ir.Stmt // the parts of its `||` before it
+	parts   []ir.Stmt // of its `||`, or itself alone
 	fails   *ir.Expr  // the condition on which the block ends before it
-	loop    ir.Stmt   // one that runs has met in a macro, and cannot test
 }
 
 // Access is what compiled code does for a read or a write through a view.
@@ -34,27 +32,56 @@ const (
 func (d *Loaded) ContainAccesses(nodes []*ir.Process, kindOf func(*ir.View) Access) error {
 	return d.l.run(func() {
 		for _, tried := range d.l.triedAccesses {
-			view, _ := ir.Access(tried.stmt)
-			isAddress := func(address *ir.Expr) *ir.Expr { return isAddressOf(nodes, view.Var, address) }
-			var succeeds *ir.Expr
-			switch w, isWrite := tried.stmt.(*ir.Write); {
-			case kindOf(view) == InPlace && tried.builder.mayRunMacro(tried.stmt):
-				succeeds = tried.macroRuns(kindOf)
-				if tried.loop != nil && d.Vets() {
-					d.l.errorf(tried.stmt.Position(), "`Try` cannot contain an error of the macro %s, which has a loop", view.Macro).
-						Notef(tried.loop.Position(), "the loop is here").
-						Notef(diag.Pos{}, "move this access out of the block")
-				}
-			case isWrite && kindOf(view) == SendToIndex && w.Index != nil:
-				succeeds = holds(isAddress(w.Index))
-			case isWrite && kindOf(view) == SendToSet:
-				succeeds = holds(over(ir.OpForall, "to", index(w.Value, str(w.Pos, "to")), isAddress))
-			}
-			if pos := tried.fails.Pos; succeeds != nil {
-				*tried.fails = *op(ir.OpOr, pos, new(*tried.fails), op(ir.OpNot, pos, succeeds))
-			}
+			tried.contain(nodes, kindOf)
 		}
 	})
+}
+
+// contain completes the statement's test, which so far knows nothing of macros. If one runs in place, a rehearsal replaces that.
+func (t triedAccess) contain(nodes []*ir.Process, kindOf func(*ir.View) Access) {
+	b, pos := t.builder, t.fails.Pos
+	isInPlace := func(part ir.Stmt) bool {
+		view, _ := ir.Access(part)
+		return b.mayRunMacro(part) && kindOf(view) == InPlace
+	}
+	r := newRehearsal(b, pos)
+	var arrivals []*ir.Expr
+	for i, part := range t.parts {
+		write, isWrite := part.(*ir.Write)
+		if !isInPlace(part) {
+			r.part(part, t.parts[:i])
+		} else if loop := r.macro(part); loop != nil && b.l.opts.Vet {
+			view, _ := ir.Access(part)
+			b.l.errorf(part.Position(), "`Try` cannot contain an error of the macro %s, which has a loop", view.Macro).
+				Notef(loop.Position(), "the loop is here").
+				Notef(diag.Pos{}, "move this access out of the block")
+		}
+		if isWrite && !b.readsGhost(write.Value) {
+			if test := arrives(write, kindOf(write.View), nodes); test != nil {
+				arrivals = append(arrivals, test)
+				r.require(nil, test)
+			}
+		}
+	}
+	if slices.ContainsFunc(t.parts, isInPlace) && !r.hasLoop {
+		*t.fails = *op(ir.OpNot, pos, r.succeeds())
+		return
+	}
+	for _, test := range arrivals {
+		*t.fails = *op(ir.OpOr, pos, new(*t.fails), op(ir.OpNot, pos, test))
+	}
+}
+
+// arrives says that a write goes only to addresses that the processes have. It is nil if the write is no send.
+func arrives(w *ir.Write, kind Access, nodes []*ir.Process) *ir.Expr {
+	isAddress := func(address *ir.Expr) *ir.Expr { return isAddressOf(nodes, w.View.Var, address) }
+	switch {
+	case kind == SendToIndex && w.Index != nil:
+		return holds(isAddress(w.Index))
+	case kind == SendToSet:
+		return holds(over(ir.OpForall, "to", index(w.Value, str(w.Pos, "to")), isAddress))
+	}
+	return nil
 }
 
 // mayRunMacro reports whether s is an access whose macro may be compiled in place.
@@ -63,102 +90,15 @@ func (b *stepBuilder) mayRunMacro(s ir.Stmt) bool {
 	return view != nil && !view.Standard && !view.Var.Ghost && !b.l.opts.Bindings[view.Var.Name].Resource
 }
 
-// noteAccess lists s, if it is an access, with the earlier parts of its `||` and the condition of its test.
-func (b *stepBuilder) noteAccess(s ir.Stmt, earlier []ir.Stmt, fails *ir.Expr) {
-	view, _ := ir.Access(s)
-	write, isWrite := s.(*ir.Write)
-	if view != nil && (!isWrite || !b.readsGhost(write.Value)) {
-		b.l.triedAccesses = append(b.l.triedAccesses, triedAccess{builder: b, stmt: s, earlier: earlier, fails: fails})
+// noteAccess lists a statement by its parts, if one of them is an access, with the condition of its test.
+func (b *stepBuilder) noteAccess(parts []ir.Stmt, fails *ir.Expr) {
+	isAccess := func(s ir.Stmt) bool {
+		view, _ := ir.Access(s)
+		return view != nil
 	}
-}
-
-// macroRuns says that no way through the access's macro fails, once the earlier parts of its `||` have run.
-func (t *triedAccess) macroRuns(kindOf func(*ir.View) Access) *ir.Expr {
-	var model []ir.Stmt
-	for _, part := range t.earlier {
-		if view, _ := ir.Access(part); view == nil {
-			model = append(model, part)
-		} else if t.builder.mayRunMacro(part) && kindOf(view) == InPlace {
-			model = append(model, t.builder.inPlace(part)...)
-		}
+	if slices.ContainsFunc(parts, isAccess) {
+		b.l.triedAccesses = append(b.l.triedAccesses, triedAccess{b, parts, fails})
 	}
-	return t.runs(append(model, t.builder.inPlace(t.stmt)...))
-}
-
-// inPlace is the statements of an access's macro.
-func (b *stepBuilder) inPlace(s ir.Stmt) []ir.Stmt {
-	_, model := ir.Access(s)
-	if write, ok := s.(*ir.Write); ok {
-		b.sources[write.Arg] = write.Value
-		return append([]ir.Stmt{&ir.Let{At: write.At, Name: write.Arg, Value: write.Value}}, model...)
-	}
-	return model
-}
-
-// runs says that no way through some statements fails in a node. It is about the state before them.
-func (t *triedAccess) runs(model []ir.Stmt) *ir.Expr {
-	b := t.builder
-	if len(model) == 0 {
-		return boolean(t.stmt.Position(), true)
-	}
-	first, pos := model[0], model[0].Position()
-	rest := func(before ...ir.Stmt) *ir.Expr { return t.runs(slices.Concat(before, model[1:])) }
-	if b.isErased(first) {
-		return rest()
-	}
-	tests := b.testsOf(first, nil)
-	switch s := first.(type) {
-	case *ir.Let:
-		return given(s.Name, s.Value, rest())
-	case *ir.Choose:
-		tests = append(tests, &ir.Expr{Op: ir.OpForall, Pos: pos, Binders: []ir.Binder{{Names: []*ir.Bound{s.Name}, Set: s.Set}}, Args: []*ir.Expr{rest()}})
-	case *ir.If:
-		tests = append(tests, op(ir.OpIf, pos, s.Cond, rest(s.Then...), rest(s.Else...)))
-	case *ir.Await:
-		tests = append(tests, op(ir.OpImplies, pos, s.Cond, rest()))
-	case *ir.Either:
-		for _, branch := range s.Branches {
-			tests = append(tests, rest(branch.Body...))
-		}
-	case *ir.For:
-		t.loop = s
-	case *ir.Yield:
-	case *ir.Assign:
-		tests = append(tests, b.l.after(s, rest()))
-	default:
-		tests = append(tests, rest())
-	}
-	return junction(ir.OpAnd, pos, tests...)
-}
-
-// isErased reports whether s is only about ghosts, so that a node does not run it.
-func (b *stepBuilder) isErased(s ir.Stmt) bool {
-	if assign, ok := s.(*ir.Assign); ok {
-		return assign.Var.Ghost
-	}
-	return ir.OnlyObserves(s) && slices.ContainsFunc(ir.Operands(s), b.readsGhost)
-}
-
-// after is the value that e has once s has run, in terms of the state before.
-func (l *lowerer) after(s *ir.Assign, e *ir.Expr) *ir.Expr {
-	if !slices.Contains(ir.Mentions(e), s.Var) {
-		return e
-	}
-	old, value := &ir.Expr{Op: ir.OpVar, Pos: s.Pos, Var: s.Var}, s.Value
-	if s.Own {
-		old.Op = ir.OpOwn
-	}
-	if len(s.Path) > 0 {
-		value = &ir.Expr{Op: ir.OpExcept, Pos: s.Pos, Bound: &ir.Bound{Name: "@"}, Args: append([]*ir.Expr{old, value}, s.Path...)}
-	}
-	name := &ir.Bound{Name: s.Var.Short}
-	return given(name, value, l.replaced(e, old, use(s.Pos, name), nil))
-}
-
-// given is e, with a value for a name. That is computed only where e uses it.
-func given(name *ir.Bound, value, e *ir.Expr) *ir.Expr {
-	def := &ir.Def{Name: "Runs", Pos: value.Pos, Params: []*ir.Bound{name}, Body: e}
-	return let([]*ir.Def{def}, call(value.Pos, def, value))
 }
 
 // holds is a condition, or FALSE if that has no value.

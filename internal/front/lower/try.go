@@ -55,9 +55,7 @@ func (b *stepBuilder) tested(n *node, exit earlyExit, body []ir.Stmt) (out []ir.
 			test := b.exitUnless(exit, ir.At{Pos: n.Pos, Macro: s.Origin().Macro}, junction(ir.OpAnd, n.Pos, tests...))
 			test.Observes = !slices.ContainsFunc(parts, func(s ir.Stmt) bool { return !ir.OnlyObserves(s) })
 			out = append(out, test)
-			for j, part := range parts {
-				b.noteAccess(part, parts[:j], test.Cond)
-			}
+			b.noteAccess(parts, test.Cond)
 		}
 		for _, list := range ir.Blocks(s) {
 			*list = b.tested(n, exit, *list)
@@ -89,13 +87,17 @@ func (b *stepBuilder) partsFrom(body []ir.Stmt) []ir.Stmt {
 	return body[:end]
 }
 
+// wholeOf is the variable that s assigns, or the process's own element of it.
+func wholeOf(s *ir.Assign) *ir.Expr {
+	if s.Own {
+		return &ir.Expr{Op: ir.OpOwn, Pos: s.Pos, Var: s.Var}
+	}
+	return &ir.Expr{Op: ir.OpVar, Pos: s.Pos, Var: s.Var}
+}
+
 // targetAfter is what s assigns to, as it will be once the earlier parts of its `||` have replaced what it lies in.
 func targetAfter(s *ir.Assign, earlier []ir.Stmt) *ir.Expr {
-	target := &ir.Expr{Op: ir.OpVar, Pos: s.Pos, Var: s.Var}
-	if s.Own {
-		target.Op = ir.OpOwn
-	}
-	target = index(target, s.Path...)
+	target := index(wholeOf(s), s.Path...)
 	for _, part := range earlier {
 		if outer, ok := part.(*ir.Assign); ok && outer.Var == s.Var && outer.Own == s.Own && len(outer.Path) < len(s.Path) && !apart(outer.Path, s.Path) {
 			// As parts of tuples, keys of different kinds are unequal, and no error.

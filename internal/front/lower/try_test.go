@@ -43,7 +43,9 @@ func randomBlock(r *rand.Rand, depth int) string {
 	return block.String()
 }
 
-// firstSteps gives the state after a design's first step from each of its initial states, or "" if that fails.
+const stepFails = "fails"
+
+// firstSteps gives the state after a design's first step from each of its initial states, or stepFails, or "" if it waits.
 func firstSteps(t *testing.T, d *ir.Design) (after []string) {
 	t.Helper()
 	m := eval.New(d).Machine()
@@ -55,7 +57,7 @@ func firstSteps(t *testing.T, d *ir.Design) (after []string) {
 	for _, start := range starts {
 		var text string
 		if next.Successors(start, func(s eval.State) bool { text += fmt.Sprint(s); return true }) != nil {
-			text = ""
+			text = stepFails
 		}
 		after = append(after, text)
 	}
@@ -79,13 +81,13 @@ func TestTryChangesOnlyTheStepsThatWouldFail(t *testing.T) {
 		}
 		want, got := firstSteps(t, model), firstSteps(t, nodes)
 		for i := range want {
-			if want[i] == "" {
+			if want[i] == stepFails {
 				contained++
 			} else if compared++; got[i] != want[i] {
 				t.Errorf("%s gives %s on a node, and %s in the model", block, got[i], want[i])
 			}
 		}
-		if slices.Contains(got, "") {
+		if slices.Contains(got, stepFails) || slices.Contains(got, "") {
 			t.Errorf("%s stops a node, or loses a part of the sum", block)
 		}
 	}

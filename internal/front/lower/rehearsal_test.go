@@ -1,0 +1,104 @@
+package lower
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"instep/internal/front/ir"
+)
+
+// randomMacro gives statements of a write block, which change what other macros and plain parts read.
+func randomMacro(r *rand.Rand, depth int) string {
+	pick := func(texts ...string) string { return texts[r.IntN(len(texts))] }
+	number := func() string {
+		return pick("1", "2", "x", "x - 1", "y + 1", "$value", "$variable", `2 \div x`, "q[y]", "Len(q)", "Twice")
+	}
+	var block strings.Builder
+	for range 1 + r.IntN(3) {
+		switch r.IntN(6 + 4*min(depth, 1)) {
+		case 0, 1:
+			block.WriteString(pick("x", "y") + " := " + number())
+		case 2:
+			block.WriteString("q := " + pick("Append(q, "+number()+")", "Tail(q)"))
+		case 3:
+			block.WriteString(pick("assert ", "await ") + number() + " # 3")
+		case 4:
+			block.WriteString("x := y || y := " + number())
+		case 5:
+			block.WriteString("yield " + number())
+		case 6, 7:
+			fmt.Fprintf(&block, "if (%s > 1) { %s }", number(), randomMacro(r, depth-1))
+		case 8:
+			fmt.Fprintf(&block, "if (%s > 1) { %s } else { %s }", number(), randomMacro(r, depth-1), randomMacro(r, depth-1))
+		case 9:
+			fmt.Fprintf(&block, "with (k%d = %s) { %s if (y > 0) { x := k%[1]d } }", depth, number(), randomMacro(r, depth-1))
+		}
+		block.WriteString("; ")
+	}
+	return block.String()
+}
+
+// randomParts gives a `||` of plain parts and mapped ones, in any order.
+func randomParts(r *rand.Rand) string {
+	pick := func(texts ...string) string { return texts[r.IntN(len(texts))] }
+	number := func() string { return pick("1", "2", "rx", "ry", "rx + 1", `2 \div rx`, "rq[ry]", "Len(rq)", "Twice") }
+	// A model ignores an assignment outside a domain, so a read of its place goes before each that may be one.
+	parts := []string{
+		"one := " + number(), "one := " + number(), "each[1] := " + number(), "each[2] := " + number(), "own := " + number(),
+		"n := " + number(), "rx := " + number(), "ry := " + number(), "f[1] := " + number(), "f[2] := " + number(),
+		pick("g := rq[2] || rq[2] := 1", "g := rq[3] || rq[3] := @ + 1", "rq := Tail(rq)", "rq := Append(rq, "+number()+")"),
+	}
+	r.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	return strings.Join(parts[:1+r.IntN(5)], " || ")
+}
+
+// outcomes is firstSteps for a design with one statement.
+func outcomes(t *testing.T, statement, macros string, contain bool) []string {
+	t.Helper()
+	opts, _ := writeChunk(t, `(* --mpcal M { define { Twice == 4 \div y } `+macros+`
+		archetype A(ref one, ref each[_], ref own, ref rx, ref ry, ref rq) variables n = 0, g = 0, f = <<0, 0>>, failed = FALSE;
+		{ l: if (n = 0) { `+statement+` } }
+		variables x \in 0..2, y \in 0..2, q \in {<<>>, <<1, 2>>}, a = 1, b = <<2, 0>>;
+		process (P \in {1}) == instance A(ref a, ref b[_], 2, ref x, ref y, ref q)
+			mapping @1 via First mapping @2[_] via Second mapping @3 via Second; } *)`+"\n")
+	opts.Contain = contain
+	opts.Adapt = func(d *Loaded) error { return d.ContainAccesses(nil, func(*ir.View) Access { return InPlace }) }
+	d, err := Load(opts)
+	if err != nil {
+		t.Fatalf("%s\n%s gives %v", macros, statement, err)
+	}
+	return firstSteps(t, d)
+}
+
+func TestATriedStatementIsTheModelsOrChangesNothing(t *testing.T) {
+	t.Parallel()
+	seen := map[string]int{}
+	for seed := range uint64(400) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		macros := fmt.Sprintf(`mapping macro First { read { yield $variable } write { %s } }
+			mapping macro Second { read { yield $variable } write { %s } }`, randomMacro(r, 2), randomMacro(r, 1))
+		statement := "Try(failed); " + randomParts(r)
+		model, node := outcomes(t, statement, macros, false), outcomes(t, statement, macros, true)
+		untouched := outcomes(t, "failed := TRUE", macros, false)
+		for i, want := range model {
+			switch want {
+			case stepFails:
+				want = untouched[i]
+				seen["fail"]++
+			case "":
+				seen["wait"]++
+			default:
+				seen["pass"]++
+			}
+			if node[i] != want {
+				t.Errorf("seed %d: %s\n%s gives %q on a node, and should give %q", seed, macros, statement, node[i], want)
+				break
+			}
+		}
+	}
+	if t.Log(seen); min(seen["fail"], seen["wait"], seen["pass"]) < 20 {
+		t.Errorf("too few steps of some kind: %v", seen)
+	}
+}
