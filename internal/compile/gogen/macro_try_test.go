@@ -79,7 +79,7 @@ EXTENDS Integers, Instep
 		dir := t.TempDir()
 		writeFile(t, filepath.Join(dir, "T.tla"), design(gauges))
 		emit(t, dir, filepath.Join(dir, "go"))
-		for _, name := range must(filepath.Glob(filepath.Join(dir, "go", "*", "*.go"))) {
+		for _, name := range must(filepath.Glob(filepath.Join(dir, "go", "designs", "t", "*.go"))) {
 			bytes += len(strings.ReplaceAll(string(must(os.ReadFile(name))), "\t", ""))
 		}
 		return bytes
@@ -90,4 +90,23 @@ EXTENDS Integers, Instep
 		t.Log(few, many)
 	}
 	compileAndRun(t, design(5)).agree(t)
+}
+
+// A node has only its own element of each of these variables, so the test must not use one as a whole.
+func TestTryBehindAMacroKeepsToANodesOwnElements(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	writeFile(t, filepath.Join(dir, "T.tla"), `---- MODULE T ----
+EXTENDS Integers, Instep
+(* --mpcal T {
+    mapping macro Selling { read { yield $variable; } write {
+        if ($value > 0) { count[$index] := count[$index] - $value; }; yield $value; assert $variable < 9; } }
+    archetype Meter(ref sold[_], ref items[_]) variables n = 0, failed = FALSE; {
+    run: if (n = 0) { Try(failed); sold[self] := self || n := 100 \div items[self]; };
+    }
+    variables total = [i \in 1..2 |-> 0], count = [i \in 1..2 |-> 1];
+    process (Server \in 1..2) == instance Meter(ref total[_], ref count[_]) mapping @1[_] via Selling;
+} *)
+====`)
+	goTool(t, filepath.Join(dir, "go"), "vet", emit(t, dir, filepath.Join(dir, "go")).Package)
 }

@@ -16,7 +16,8 @@ import (
 type rehearsal struct {
 	b        *stepBuilder
 	pos      diag.Pos
-	values   map[wholeVar]*ir.Bound // the latest of each variable that has been assigned
+	versions map[wholeVar]version   // the latest of each variable that has been assigned
+	aliases  map[*ir.Bound]*ir.Expr // the names that stand for other names
 	byMacros varSet                 // what macros have assigned
 	// Each stage gives the test from its own point on, given the test of all that follows.
 	stages  []func(rest *ir.Expr) *ir.Expr
@@ -29,8 +30,18 @@ type wholeVar struct {
 	v  *ir.Var
 }
 
+// version is a variable's value at some point. One element is read without the whole, of which a node may have only its part.
+type version struct {
+	whole *ir.Expr
+	base  *ir.Expr // the whole before the edits
+	edits []keyEdit
+}
+
+// keyEdit is an assignment in one element of a variable.
+type keyEdit struct{ when, key, element *ir.Expr }
+
 func newRehearsal(b *stepBuilder, pos diag.Pos) *rehearsal {
-	return &rehearsal{b: b, pos: pos, values: map[wholeVar]*ir.Bound{}, byMacros: varSet{}}
+	return &rehearsal{b: b, pos: pos, versions: map[wholeVar]version{}, aliases: map[*ir.Bound]*ir.Expr{}, byMacros: varSet{}}
 }
 
 // succeeds says that nothing fails of what has been rehearsed. It is about the state before all of that.
@@ -79,7 +90,7 @@ func (r *rehearsal) block(when *ir.Expr, body []ir.Stmt) (loop ir.Stmt) {
 			r.assign(when, s)
 			r.byMacros[s.Var] = true
 		case *ir.If:
-			taken := use(s.Pos, r.compute("taken", r.both(when, r.now(s.Cond))))
+			taken := r.compute("taken", r.both(when, r.now(s.Cond)))
 			loop = cmp.Or(loop, r.block(taken, s.Then), r.block(r.both(when, op(ir.OpNot, s.Pos, taken)), s.Else))
 		case *ir.Await:
 			r.endIf(r.both(when, op(ir.OpNot, s.Pos, r.now(s.Cond))))
@@ -104,25 +115,38 @@ func (b *stepBuilder) isErased(s ir.Stmt) bool {
 
 // now is the value that e has at this point, in terms of the state before the statement.
 func (r *rehearsal) now(e *ir.Expr) *ir.Expr {
-	changed := varSet{}
-	for whole := range r.values {
-		changed[whole.v] = true
-	}
-	if !changed.readBy(e) {
+	versionOf := func(e *ir.Expr) version { return r.versions[wholeVar{e.Op, e.Var}] }
+	isAssigned := func(e *ir.Expr) bool { return versionOf(e).whole != nil }
+	if !ir.Reaches(e, func(e *ir.Expr) bool { return isAssigned(e) || r.aliases[e.Bound] != nil }) {
 		return e
 	}
-	return rewriter{
-		l:     r.b.l,
-		enter: func(d *ir.Def) bool { return changed.readBy(d.Body) },
-		replace: func(e *ir.Expr) *ir.Expr {
-			if e.Op == ir.OpFlushed { // which no assignment changes
-				return e
-			} else if name := r.values[wholeVar{e.Op, e.Var}]; name != nil {
-				return use(e.Pos, name)
-			}
-			return nil
-		},
-	}.apply(e)
+	w := rewriter{
+		l: r.b.l, values: r.aliases, bounds: map[*ir.Bound]*ir.Bound{}, defs: map[*ir.Def]*ir.Def{},
+		enter: func(d *ir.Def) bool { return ir.Reaches(d.Body, isAssigned) },
+	}
+	w.replace = func(e *ir.Expr) *ir.Expr {
+		switch {
+		case e.Op == ir.OpFlushed: // which no assignment changes
+			return e
+		case e.Op == ir.OpApply && isAssigned(e.Args[0]):
+			return r.element(versionOf(e.Args[0]), w.expr(e.Args[1]))
+		}
+		return versionOf(e).whole
+	}
+	e = w.expr(e)
+	return let(w.copied, e)
+}
+
+func (r *rehearsal) element(v version, key *ir.Expr) *ir.Expr {
+	value := index(v.base, key)
+	for _, edit := range v.edits {
+		if !apart([]*ir.Expr{key}, []*ir.Expr{edit.key}) {
+			// As parts of tuples, keys of different kinds are unequal, and no error.
+			meet := op(ir.OpEq, r.pos, op(ir.OpTuple, r.pos, key), op(ir.OpTuple, r.pos, edit.key))
+			value = op(ir.OpIf, r.pos, r.both(edit.when, meet), edit.element, value)
+		}
+	}
+	return value
 }
 
 func (r *rehearsal) both(when, cond *ir.Expr) *ir.Expr {
@@ -164,22 +188,38 @@ func (r *rehearsal) endIf(cond *ir.Expr) {
 
 func (r *rehearsal) assign(when *ir.Expr, s *ir.Assign) {
 	old := wholeOf(s)
-	r.values[wholeVar{old.Op, s.Var}] = r.compute(s.Var.Short, r.either(when, r.now(except(old, s.Path, s.Value)), r.now(old)))
+	whole := r.compute(s.Var.Short, r.either(when, r.now(except(old, s.Path, s.Value)), r.now(old)))
+	next := version{whole: whole, base: whole}
+	if len(s.Path) > 0 {
+		key := &ir.Bound{Name: "key", Pos: s.Pos}
+		r.let(key, s.Path[0])
+		// The element is kept in a sequence, which is empty if a node does not get here.
+		value := op(ir.OpTuple, s.Pos, r.now(except(index(old, s.Path[0]), s.Path[1:], s.Value)))
+		kept := r.compute("element", r.either(when, value, op(ir.OpTuple, s.Pos)))
+		edit := keyEdit{when, r.now(use(s.Pos, key)), index(kept, &ir.Expr{Op: ir.OpInt, Pos: s.Pos, Int: 1})}
+		last := r.versions[wholeVar{old.Op, s.Var}]
+		next.base, next.edits = cmp.Or(last.base, old), append(slices.Clip(last.edits), edit)
+	}
+	r.versions[wholeVar{old.Op, s.Var}] = next
 }
 
 // let names the value that e has at this point. That is computed only where it is used.
 func (r *rehearsal) let(name *ir.Bound, e *ir.Expr) {
-	r.name(name, r.now(e), func(rest *ir.Expr) *ir.Expr { return rest })
+	if e = r.now(e); e.Op == ir.OpBound && len(e.Args) == 0 || isLiteral(e) {
+		r.aliases[name] = e
+	} else {
+		r.name(name, e, func(rest *ir.Expr) *ir.Expr { return rest })
+	}
 }
 
 // compute names a value that exists if the tests so far have passed. One that is used is computed here,
 // since the code of a name that is computed on demand stands at each use, with that of the names in it.
-func (r *rehearsal) compute(hint string, value *ir.Expr) *ir.Bound {
+func (r *rehearsal) compute(hint string, value *ir.Expr) *ir.Expr {
 	name := &ir.Bound{Name: hint, Pos: r.pos}
 	r.name(name, value, func(rest *ir.Expr) *ir.Expr {
 		return op(ir.OpIf, r.pos, defined(use(r.pos, name)), rest, boolean(r.pos, false))
 	})
-	return name
+	return use(r.pos, name)
 }
 
 // name binds a name around body of what follows, if that uses it.

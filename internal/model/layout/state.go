@@ -233,7 +233,10 @@ func (f *finder) expr(e *ir.Expr) {
 			idle := f.idle
 			f.idle = true
 			for _, d := range e.Defs {
-				f.expr(d.Body)
+				// A call that passes no self finds the same uses, and two walks would double the time with each nested LET.
+				if body := e.Args[0]; body.Op != ir.OpCall || body.Def != d || slices.ContainsFunc(body.Args, f.isSelf) {
+					f.expr(d.Body)
+				}
 			}
 			f.idle = idle
 			f.expr(e.Args[0])
