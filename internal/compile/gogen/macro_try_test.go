@@ -12,21 +12,22 @@ import (
 func TestTryFollowsWhatAMacroAndItsAssignmentChange(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ write, tried, holds string }{
-		"an earlier part breaks it":    {`yield $value \div count`, "items := 0 || mean := 100", "failed /\\ items = 1"},
-		"an earlier part mends it":     {`yield $value \div (count - 1)`, "items := 3 || mean := 100", "~failed /\\ mean = 50"},
-		"an earlier macro breaks it":   {`count := count - 1; yield $value \div (count + 1)`, "mean := 1 || mean := 100", "failed /\\ items = 1"},
-		"its own change breaks it":     {`count := count - 1; yield $value \div count`, "mean := 100", "failed /\\ items = 1"},
-		"its own change mends it":      {`count := count + 1; yield $value \div (count - 1)`, "mean := 100", "~failed /\\ mean = 100"},
-		"it breaks a plain part":       {`count := count - 1; yield $value`, `mean := 1 || n := 100 \div items`, "failed /\\ items = 1 /\\ mean = 0"},
-		"it mends a plain part":        {`count := count + 1; yield $value`, `mean := 1 || n := 100 \div (items - 1)`, "~failed /\\ n = 100"},
-		"it adds a plain part's place": {`queue := Append(queue, 0); yield $value`, "mean := 1 || list[2] := 7", "~failed /\\ list = <<5, 7>>"},
-		"it takes that place away":     {`queue := Tail(queue); yield $value`, "mean := 1 || list[1] := 7", "failed /\\ list = <<5>>"},
-		"it breaks a written value":    {`count := count - 1; yield $value`, `mean := 1 || mean := 100 \div items`, "failed /\\ items = 1"},
-		"it needs no value":            {`if (count > 1) { yield $value; }`, `mean := 100 \div (items - 1)`, "~failed"},
-		"a ghost in a condition":       {`if (seen < $value) { seen := $value; }; yield $value \div count`, "mean := 100", "~failed /\\ mean = 100"},
-		"a ghost in an assertion":      {`seen := seen + $value; assert seen >= $variable; yield $value`, "mean := 100", "~failed /\\ mean = 100"},
-		"a ghost under a name":         {`with (old = seen) { seen := old + $value; }; yield $value`, "mean := 100", "~failed /\\ mean = 100"},
-		"an error behind a ghost's if": {`if (seen < 5) { seen := 5; }; yield 1 \div $value`, "mean := 0", "failed"},
+		"an earlier part breaks it":     {`yield $value \div count`, "items := 0 || mean := 100", "failed /\\ items = 1"},
+		"an earlier part mends it":      {`yield $value \div (count - 1)`, "items := 3 || mean := 100", "~failed /\\ mean = 50"},
+		"an earlier macro breaks it":    {`count := count - 1; yield $value \div (count + 1)`, "mean := 1 || mean := 100", "failed /\\ items = 1"},
+		"its own change breaks it":      {`count := count - 1; yield $value \div count`, "mean := 100", "failed /\\ items = 1"},
+		"its own change mends it":       {`count := count + 1; yield $value \div (count - 1)`, "mean := 100", "~failed /\\ mean = 100"},
+		"it breaks a plain part":        {`count := count - 1; yield $value`, `mean := 1 || n := 100 \div items`, "failed /\\ items = 1 /\\ mean = 0"},
+		"it mends a plain part":         {`count := count + 1; yield $value`, `mean := 1 || n := 100 \div (items - 1)`, "~failed /\\ n = 100"},
+		"it adds a plain part's place":  {`queue := Append(queue, 0); yield $value`, "mean := 1 || list[2] := 7", "~failed /\\ list = <<5, 7>>"},
+		"it takes that place away":      {`queue := Tail(queue); yield $value`, "mean := 1 || list[1] := 7", "failed /\\ list = <<5>>"},
+		"it breaks a written value":     {`count := count - 1; yield $value`, `mean := 1 || mean := 100 \div items`, "failed /\\ items = 1"},
+		"it needs no value":             {`if (count > 1) { yield $value; }`, `mean := 100 \div (items - 1)`, "~failed"},
+		"a ghost's macro breaks a part": {`count := count - 1; yield $value`, `note := 1 || n := 100 \div items`, "failed /\\ items = 1"},
+		"a ghost in a condition":        {`if (seen < $value) { seen := $value; }; yield $value \div count`, "mean := 100", "~failed /\\ mean = 100"},
+		"a ghost in an assertion":       {`seen := seen + $value; assert seen >= $variable; yield $value`, "mean := 100", "~failed /\\ mean = 100"},
+		"a ghost under a name":          {`with (old = seen) { seen := old + $value; }; yield $value`, "mean := 100", "~failed /\\ mean = 100"},
+		"an error behind a ghost's if":  {`if (seen < 5) { seen := 5; }; yield 1 \div $value`, "mean := 0", "failed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -34,13 +35,15 @@ func TestTryFollowsWhatAMacroAndItsAssignmentChange(t *testing.T) {
 EXTENDS Integers, Sequences, Instep
 (* --mpcal T {
     mapping macro PerItem { read { yield $variable; } write { WRITE; } }
-    archetype Meter(ref mean, ref items, ref list) variables n = 0, failed = FALSE; {
+    archetype Meter(ref mean, ref items, ref list, ref note) variables n = 0, failed = FALSE; {
     run: if (n = 0) { Try(failed); TRIED; }; assert HOLDS;
     }
     variables total = 0, count = 1, queue = <<5>>,
         \* @ghost
-        seen = 0;
-    process (Server = 1) == instance Meter(ref total, ref count, ref queue) mapping @1 via PerItem;
+        seen = 0,
+        \* @ghost
+        noted = 0;
+    process (Server = 1) == instance Meter(ref total, ref count, ref queue, ref noted) mapping @1 via PerItem mapping @4 via PerItem;
 } *)
 ====`))
 			if fault := run.outcomes[0].Fault; fault != "" {

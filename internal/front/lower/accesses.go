@@ -84,10 +84,18 @@ func arrives(w *ir.Write, kind Access, nodes []*ir.Process) *ir.Expr {
 	return nil
 }
 
-// mayRunMacro reports whether s is an access whose macro may be compiled in place.
+// mayRunMacro reports whether s is an access whose macro may be compiled in place. That of a ghost counts if it assigns more than ghosts.
 func (b *stepBuilder) mayRunMacro(s ir.Stmt) bool {
-	view, _ := ir.Access(s)
-	return view != nil && !view.Standard && !view.Var.Ghost && !b.l.opts.Bindings[view.Var.Name].Resource
+	view, model := ir.Access(s)
+	if view == nil || view.Standard || b.l.opts.Bindings[view.Var.Name].Resource {
+		return false
+	}
+	counts := !view.Var.Ghost
+	ir.WalkStmts(model, func(s ir.Stmt) {
+		assign, ok := s.(*ir.Assign)
+		counts = counts || ok && !assign.Var.Ghost
+	})
+	return counts
 }
 
 // noteAccess lists a statement by its parts, if one of them is an access, with the condition of its test.

@@ -109,3 +109,27 @@ func TestATriedStatementIsTheModelsOrChangesNothing(t *testing.T) {
 		t.Errorf("too few steps of some kind: %v", seen)
 	}
 }
+
+func TestATriedSendGoesWhereAnEarlierMacroHasPointedIt(t *testing.T) {
+	for _, c := range []struct{ from, to, failed string }{{"1", "7", "TRUE"}, {"7", "1", "FALSE"}} {
+		opts, _ := writeChunk(t, `(* --mpcal M {
+			mapping macro Moving { read { yield $variable } write { address := $value } }
+			archetype A(ref move, ref to, ref net[_]) variables failed = FALSE;
+			{ l: if (TRUE) { Try(failed); move := `+c.to+` || net[to] := 1 }; assert failed = `+c.failed+` }
+			variables address = `+c.from+`, links = Links({1, 7});
+			process (P = 1) == instance A(0, ref address, ref links[_]) mapping @1 via Moving mapping @3[_] via Link; } *)`+"\n")
+		opts.Contain = true
+		opts.Adapt = func(d *Loaded) error {
+			return d.ContainAccesses(d.Design.Processes, func(view *ir.View) Access {
+				return map[string]Access{"Moving": InPlace, "Link": SendToIndex}[view.Macro]
+			})
+		}
+		d, err := Load(opts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := firstSteps(t, d)[0]; got == stepFails || got == "" {
+			t.Errorf("with the address moved from %s to %s, the flag is not %s", c.from, c.to, c.failed)
+		}
+	}
+}
