@@ -14,3 +14,5 @@ This runs at every checked build, so no stamp can go stale. The commands are als
 
 **What was left.** A free argument gets three values, so a step that fails only on another is not found here, and no search finds every value. The store now [contains such an error](../containing-errors.md): the command is undone, and its client is told.
 `TestACommandThatFailsGetsAnErrorAndChangesNothing` in `e2e` requires that. It replaces a test which expected `build` to find the value 57. A design of your own must use `Try` or `TryOr` itself.
+
+**Still open** outside the library. `TestACommittedEntryThatFailsStopsNoReplica` in `e2e` is expected to fail: a log of two replicas passes `build`, confirms the entry 57, and both then stop at their start. No fix was tried. One would have `build` name the steps that can fail outside `Try`.
