@@ -10,7 +10,7 @@
 
 **Since 0.5.0.** It did not come with a fix. Release 0.5.0 contains no error of such a macro, and [the fix for that](try-does-not-contain-an-error-in-an-own-macro.md) misses this one.
 
-**Fix.** The test runs through the earlier parts and their macros first, and puts each assigned value in the place of its variable. So it is exact, and a macro may now use a variable after it has changed it. Only one with a loop is still refused.
+**Fix.** The test runs through the earlier parts and their macros first, and puts each assigned value in the place of its variable. [One pass](try-misses-a-plain-part-behind-a-macro.md) has since replaced that code. A macro may now use a variable after it has changed it. Only one with a loop is still refused.
 
 **Not chosen.** To refuse such a design, which release 0.5.0 builds.
 

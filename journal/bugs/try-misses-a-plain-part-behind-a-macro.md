@@ -15,7 +15,7 @@ The tester also saw the reverse: if the macro appends to a sequence and a later 
 
 **Fix.** If any part runs a macro in place, the whole test is replaced by one pass through all parts and macros in a node's order (`rehearsal.go`). Each assignment names its variable's new value, and what follows reads that name. The same pass ends [the growth of those tests](try-over-several-macros-explodes-the-build.md).
 
-**Tests.** `TestATriedStatementIsTheModelsOrChangesNothing` draws macros and mixes of parts, and runs each from 18 states. A node's step must be the model's, or wait where that waits, or set only the flag where that fails. `-tried` gives it more seeds.
+**Tests.** `TestATriedStatementIsTheModelsOrChangesNothing` draws macros and mixes of parts, and runs each from 18 states. A node's step must be the model's, or wait where that waits, or set only the flag where that fails. It passed with `-tried 3000`, which is 54,000 steps.
 `TestTryFollowsWhatAMacroAndItsAssignmentChange` runs the tester's forms as compiled code. See also `TestATriedSendGoesWhereAnEarlierMacroHasPointedIt` and `TestTryBehindAMacroKeepsToANodesOwnElements`.
 
 **What failed.**
