@@ -208,7 +208,7 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		case c.isShutOut(r.request.form) && !r.request.hasID():
 			c.refuse(c.whyShutOut())
 		case c.followsItsRead(&r.request):
-			c.refuse(errReread)
+			c.refuse(r.request.form.denial(errReread))
 		case r.request.form.groups != "":
 			return c.routeByAddress(&r.request, args, size)
 		case !c.route(&r.request, size, asking):

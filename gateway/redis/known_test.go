@@ -109,3 +109,15 @@ func TestIORedisResendsNoReadBehindALaterWrite(t *testing.T) {
 	}
 	known.Issue(t, "a-resent-pipeline-with-ids-reads-its-later-writes", wrong)
 }
+
+// One caller reads, and another writes. AutoPipeline sends them with the bytes of one caller's pipeline, which must be refused.
+func TestGoRedisMayWriteBehindAnotherCallersRead(t *testing.T) {
+	r := newRig("")
+	r.router.cluster.StrictLibraries = true
+	r.send("client setinfo lib-name go-redis(,go1.26.8)\nclient setinfo lib-ver 9.24.0\nget b\nfcall once 1 b id 60 incr b\n")
+	var wrong error
+	if taken := r.take(); len(taken) < 2 {
+		wrong = fmt.Errorf("the node got only %q", taken)
+	}
+	known.Issue(t, "autopipeline-gets-writes-refused", wrong)
+}

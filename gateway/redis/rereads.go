@@ -5,6 +5,7 @@ import "slices"
 // When a connection breaks, go-redis and redis-py send a whole pipeline again. A write with an id then only repeats its reply,
 // but a read runs anew, and sees the writes that were behind it. So where strict_writes guards against such a client's
 // resends, it gets no write behind its pipeline's read of a slot that the write touches.
+// An earlier attempt may have come without that read, so the refusal denies none.
 
 const errReread = "ERR this client's library may resend a pipeline in a failover, and an earlier read in it would then see this write: " +
 	"send them in separate pipelines, or connect through instep proxy"

@@ -3,6 +3,8 @@ package redis
 import (
 	"strings"
 	"testing"
+
+	"instep/gateway/respio"
 )
 
 func TestAStrictClusterTakesOnlyWritesThatCannotBeDoubled(t *testing.T) {
@@ -99,7 +101,7 @@ func TestALibraryThatResendsPipelinesGetsNoWriteBehindAReadOfItsSlot(t *testing.
 				r.router.cluster.StrictLibraries = isStrict
 				r.send("client " + greeting + "\n" + pipeline)
 				(&fakeNode{Gateway: r.Gateway}).answerAll(reply{kind: "int", n: 1})
-				if strings.Contains(string(r.out), errReread) != (isUnsafe && resends && isStrict) {
+				if strings.Contains(string(r.out), respio.LeftOpen(errReread)) != (isUnsafe && resends && isStrict) {
 					t.Errorf("after %q, with strict_writes=%v, %q gave %q", greeting, isStrict, pipeline, r.out)
 				}
 				if got := r.gives(write); got[0] == '-' {
@@ -115,10 +117,29 @@ func TestAPipelinesReadIsRememberedUntilItsLastPiece(t *testing.T) {
 	r.router.cluster.StrictLibraries = true
 	r.send("client setinfo lib-name go-redis\nget b\nfcall once")
 	(&fakeNode{Gateway: r.Gateway}).answerAll(reply{kind: "int", n: 1})
-	if got := r.gives(" 1 b id 60 incr b"); got != "-"+errReread+"\r\n" {
+	if got := r.gives(" 1 b id 60 incr b"); got != "-"+respio.LeftOpen(errReread)+"\r\n" {
 		t.Errorf("the rest of the pipeline gave %q", got)
 	}
 	if got := r.gives("fcall once 1 b id 60 incr b"); got[0] == '-' {
 		t.Errorf("the next gave %q", got)
+	}
+}
+
+// go-redis's automatic pipelining can resend a write that came alone behind another caller's read.
+func TestAWriteThatIsResentBehindAReadIsNotDenied(t *testing.T) {
+	const greeting = "client setinfo lib-name go-redis\n"
+	for _, write := range []string{"fcall once 1 b id 60 incr b\n", "fcall transfer 1 b id 60 f 5\n", "once b 7 id incr b\n"} {
+		r := newRig("")
+		r.router.cluster.StrictLibraries = true
+		if r.send(greeting + write); len(r.take()) != 1 {
+			t.Fatalf("%q got %q", write, r.out)
+		}
+		r.handler.Closed(nil)
+		next := r.another()
+		next.send(greeting + "get b\n" + write)
+		(&fakeNode{Gateway: r.Gateway}).answerAll(reply{kind: "int", n: 1})
+		if !strings.Contains(string(next.out), "\n-ERR outcome unknown") {
+			t.Errorf("the resend of %q got %q", write, next.out)
+		}
 	}
 }

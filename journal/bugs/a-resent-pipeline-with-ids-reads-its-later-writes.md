@@ -17,6 +17,7 @@ At first only unanswered reads counted, and a second tester (a model) passed tha
 
 **Tests.** `TestAPipelinesReadIsRememberedUntilItsLastPiece` and `TestALibraryThatResendsPipelinesGetsNoWriteBehindAReadOfItsSlot`. `TestIORedisResendsNoReadBehindALaterWrite` is expected to fail.
 
-**Cost.** Such pipelines go through the proxy, or in two parts, also if the read and the write are for different keys of one slot. The callers that go-redis's automatic pipelining puts together are refused so too: 13 to 23% of that tester's writes. The fix stays, since a wrong balance is worse than a refusal.
+**Cost.** Such pipelines go through the proxy, or in two parts, also if the read and the write are for different keys of one slot. The callers that go-redis's automatic pipelining puts together are [refused so too](autopipeline-gets-writes-refused.md).
+At first the refusal [denied an earlier attempt](a-refused-resend-denies-a-write-that-ran.md).
 
 **Still open** for other libraries that resend, with `strict_writes=false`, after a kill of the proxy, and for a pipeline that the network cuts exactly between two commands.
