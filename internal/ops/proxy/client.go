@@ -39,6 +39,7 @@ type client struct {
 	respio.Peer
 	backlog
 	pipeline
+	span
 	proxy  *proxy
 	stream netio.Conn
 	heard  time.Duration
@@ -96,6 +97,7 @@ func (c *client) Received(in []byte) (used int) {
 	p := c.proxy
 	now := p.net.Now()
 	c.hearMore(c.sentAt(now, len(in)))
+	c.extendSpan(now)
 	if c.isKnown {
 		c.heard = now
 	}
@@ -316,6 +318,7 @@ func (p *proxy) tickClients() {
 	p.pace = 0
 	p.clients = slices.DeleteFunc(p.clients, func(c *client) bool {
 		c.tickBacklog(now)
+		c.tickSpan(now)
 		for len(c.owed) > 0 && now >= c.deadlineOf(c.owed[0]) {
 			if c.isPaused {
 				c.overdueUntil = now + p.Timeout

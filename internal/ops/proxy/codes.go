@@ -16,7 +16,7 @@ import (
 
 var (
 	// notRun begins the errors with which the proxy itself says so.
-	notRun = []string{errLate, errPassed, errNoRoom, errStopping, errStalled}
+	notRun = []string{errLate, errPassed, errNoRoom, errStopping, errStalled, errOverrun}
 	// passingFaults begin the errors that say nothing of a command or its key, and that it had no effect.
 	passingFaults = slices.Concat(notRun, []string{respio.ErrTimeout, respio.ErrInterrupted, respio.ErrAnswered,
 		errDisabled, "ERR the node is overloaded", "ERR a restore is loading"})

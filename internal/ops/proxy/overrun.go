@@ -6,7 +6,7 @@ import "time"
 // connection one pipeline at a time, so one begins with the bytes that come when nothing is owed.
 // In its full-duplex mode, many callers' commands stream in while replies are owed. Those come in short pieces that end with a
 // command, which only the last of a pipeline does.
-// Once a pipeline has overrun its time, the rest is read as fast as it comes, and refused.
+// Once a pipeline has overrun its time, the rest is read as fast as it comes, and refused. So is that of any library's long resend.
 
 // pipelineTime is the least that a pipeline has. With the default timeout, it ends within the 3 s of go-redis's older releases.
 const pipelineTime = 2 * time.Second
@@ -39,7 +39,8 @@ func (c *client) hearMore(sentAt time.Duration) {
 
 // hasOverrun reports whether no more of the client's pipeline is run. A login or a transaction is first let to end.
 func (c *client) hasOverrun() bool {
-	return c.mayDouble && c.login == nil && !c.InMulti && c.proxy.net.Now() >= c.beganAt+max(c.proxy.Timeout, pipelineTime)
+	return (c.isLongResend() || c.mayDouble && c.proxy.net.Now() >= c.beganAt+max(c.proxy.Timeout, pipelineTime)) &&
+		c.login == nil && !c.InMulti
 }
 
 // overruns counts a command in its pipeline, and reports whether it has been put among those to refuse.
@@ -48,7 +49,7 @@ func (c *client) overruns(e effect, mayHaveRun bool) bool {
 	if mayHaveRun {
 		e = writesOnce // whose error denies no earlier attempt
 	}
-	if c.hasOverrun() {
+	if len(c.overrun) > 0 || c.hasOverrun() {
 		c.overrun = append(c.overrun, e)
 	}
 	return len(c.overrun) > 0
@@ -59,12 +60,16 @@ func (c *client) refuseOverrun() {
 	if c.isClosed || c.proxy.isOutOfPatience() {
 		c.overrun = nil
 	}
-	if len(c.owed) > 0 || c.proxy.lookedAt < c.heard+stopQuiet {
+	isSilent := c.proxy.lookedAt >= c.heard+stopQuiet
+	if len(c.owed) > 0 || c.hasOverrun() && !isSilent {
 		return
 	}
 	for ; len(c.overrun) > 0 && !c.isBehind(); c.overrun = c.overrun[1:] {
 		e := c.proxy.encoder(false)
-		e.Error(c.overrun[0].denial(errOverrun))
+		e.Error(c.recode(c.overrun[0], c.overrun[0].denial(errOverrun)))
 		c.stream.Write(e.Buf)
+	}
+	if isSilent && c.isAtRest() && !c.isPaused {
+		c.suspectAt = 0 // or a client that is always held up would be refused for good
 	}
 }

@@ -35,8 +35,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type recentWrites struct {
 	path   string
 	mapped []byte
-	now    *uint32 // the second of the last tick
-	cells  []cell
+	*seconds
+	cells []cell
+}
+
+// seconds has the place of the file's first cell.
+type seconds struct {
+	from uint32 // from which the time that writes are kept counts back: now, or the start of a long pipeline
+	now  uint32 // of the last tick
 }
 
 // openRecent maps the file, which it creates if need be.
@@ -61,7 +67,7 @@ func openRecent(path string) (*recentWrites, error) {
 		return nil, fmt.Errorf("mapping %s: %w", path, err)
 	}
 	cells := unsafe.Slice((*cell)(unsafe.Pointer(&mapped[0])), 1+buckets*ways)
-	return &recentWrites{path, mapped, &cells[0].at, cells[1:]}, nil
+	return &recentWrites{path, mapped, (*seconds)(unsafe.Pointer(&cells[0])), cells[1:]}, nil
 }
 
 // close also removes the file, unless the next process needs it.
@@ -74,11 +80,13 @@ func (r *recentWrites) close(isNeeded bool) error {
 	return unix.Munmap(r.mapped)
 }
 
-func (r *recentWrites) setTime(now time.Duration) { *r.now = 1 + uint32(now/time.Second) }
+func (r *recentWrites) setTime(from, now time.Duration) {
+	*r.seconds = seconds{1 + uint32(from/time.Second), 1 + uint32(now/time.Second)}
+}
 
-// oldest gives the first second that is within some time of the last tick.
+// oldest gives the first second that is within some time of from.
 func (r *recentWrites) oldest(within time.Duration) uint32 {
-	return uint32(max(int64(*r.now)-int64(within/time.Second)-1, 1))
+	return uint32(max(int64(r.from)-int64(within/time.Second)-1, 1))
 }
 
 // note records a write for some time, unless it is suspect.
@@ -93,17 +101,17 @@ func (r *recentWrites) note(args [][]byte, keep time.Duration) (isSuspect bool) 
 		return true
 	}
 	if i := slices.IndexFunc(bucket, func(c cell) bool { return c.hash == hash && fits(c) }); i >= 0 {
-		bucket[i].at = *r.now
+		bucket[i].at = r.now
 	} else if i := slices.IndexFunc(bucket, func(c cell) bool { return c.at < oldest }); i >= 0 {
-		bucket[i] = cell{hash, *r.now}
+		bucket[i] = cell{hash, r.now}
 	} else {
 		i = max(slices.IndexFunc(bucket, func(c cell) bool { return c.at != suspect }), 0)
-		bucket[i] = cell{anyHash, max(bucket[i].at, *r.now)}
+		bucket[i] = cell{anyHash, max(bucket[i].at, r.now)}
 	}
 	return false
 }
 
-// suspectLast makes suspects of the writes that came within some time of the last tick, forgets the others, and reports whether there is any.
+// suspectLast makes suspects of the writes that came since some time before from, forgets the others, and reports whether there is any.
 func (r *recentWrites) suspectLast(within time.Duration) (hasAny bool) {
 	oldest := r.oldest(within)
 	for i, c := range r.cells {
@@ -116,11 +124,15 @@ func (r *recentWrites) suspectLast(within time.Duration) (hasAny bool) {
 	return hasAny
 }
 
-// acquit ends all suspicion.
+// acquit ends all suspicion. The suspects stay on record while a long pipeline goes on, which may be theirs.
 func (r *recentWrites) acquit() {
+	var at uint32
+	if r.from < r.now {
+		at = r.from
+	}
 	for i, c := range r.cells {
 		if c.at == suspect {
-			r.cells[i].at = 0
+			r.cells[i].at = at
 		}
 	}
 }

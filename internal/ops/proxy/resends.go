@@ -35,7 +35,7 @@ type suspicion struct {
 	awaitsHangUp      bool          // no client has been seen to give up at that
 }
 
-// reach is how long before an interruption a write that is resent can have come: with the start of its pipeline.
+// reach is how long before an interruption a write that is resent can have come: with the start of its pipeline, unless that is long.
 func (p *proxy) reach() time.Duration { return longestPipeline + p.Timeout }
 
 // recall takes over from a proxy that served this cluster at this address, and did not stop in order.
@@ -48,8 +48,17 @@ func (p *proxy) recall() (err error) {
 	if p.recent.suspectLast(p.reach()) {
 		p.expectResends()
 	}
-	p.recent.setTime(p.net.Now())
+	p.recordTime(p.net.Now())
 	return nil
+}
+
+// recordTime tells the record of recent writes the time, and the start of the oldest long pipeline.
+func (p *proxy) recordTime(now time.Duration) {
+	from := now
+	for _, c := range p.clients {
+		from = min(from, c.mayResendFrom(now))
+	}
+	p.recent.setTime(from, now)
 }
 
 func (p *proxy) expectResends() {
@@ -65,12 +74,12 @@ func (p *proxy) noticeStall(now time.Duration) {
 	}
 	p.stalledAt, p.wokeAt, p.drainsUntil = since, now, now+p.Timeout
 	for _, c := range p.clients {
-		c.hadWritten = c.wroteAt != 0 && c.wroteAt+p.reach() >= since
+		c.hadWritten = c.hasWrittenAround(c.mayResendFrom(since))
 	}
 	if p.awaitsHangUp = p.recent.suspectLast(p.reach()); p.awaitsHangUp {
 		p.suspectUntil = max(p.suspectUntil, now+p.Timeout)
 	}
-	p.recent.setTime(now)
+	p.recordTime(now)
 }
 
 func (p *proxy) tickSuspicion(now time.Duration) {
@@ -82,7 +91,7 @@ func (p *proxy) tickSuspicion(now time.Duration) {
 		p.suspectUntil = 0
 		p.recent.acquit()
 	}
-	p.recent.setTime(now)
+	p.recordTime(now)
 }
 
 // watchHangUps keeps the last writes suspect until their clients have given up, or it is clear that none has.
@@ -118,11 +127,15 @@ func (c *client) mayBeResend(e effect, args [][]byte) bool {
 		return false
 	}
 	c.wroteAt = c.heard
-	return c.proxy.recent.note(args, c.proxy.reach())
+	isSuspect := c.proxy.recent.note(args, c.proxy.reach())
+	if isSuspect && c.suspectAt == 0 {
+		c.suspectAt = c.heard
+	}
+	return isSuspect || c.isLongResend()
 }
 
 // mayHaveGivenUp reports whether the client has ended a connection on which it may have awaited a reply during the last stall.
 func (c *client) mayHaveGivenUp() bool {
-	lastBusy := max(c.heard, c.needsUntil-longestPipeline)
+	lastBusy := max(c.heard, c.heldUpAt, c.needsUntil-longestPipeline)
 	return (c.isEnding || c.isClosed) && c.hadWritten && (len(c.owed) > 0 || lastBusy >= c.proxy.stalledAt-tickEvery)
 }
