@@ -98,6 +98,7 @@ func (c *client) Received(in []byte) (used int) {
 	now := p.net.Now()
 	c.hearMore(c.sentAt(now, len(in)))
 	c.extendSpan(now)
+	p.watchPredecessors(now)
 	if c.isKnown {
 		c.heard = now
 	}

@@ -118,7 +118,12 @@ func (p *proxy) end() error {
 	if p.recent = nil; recent == nil {
 		return nil
 	}
-	return recent.close(p.suspectUntil != 0)
+	err := recent.close(p.suspectUntil != 0)
+	for _, old := range p.predecessors {
+		err = errors.Join(err, old.close(true))
+	}
+	p.predecessors = nil
+	return err
 }
 
 func start(front, back netio.Net, o Options) *proxy {
@@ -131,7 +136,7 @@ func start(front, back netio.Net, o Options) *proxy {
 		if err == nil {
 			p.listener, err = front.Listen(o.Listen, p.accept)
 		}
-		if err == nil { // only now is it sure that no other proxy has the address
+		if err == nil { // only now is it sure that every other proxy of the address is stopping
 			err = p.recall()
 		}
 		if p.failure = err; err == nil {

@@ -17,7 +17,7 @@ import (
 const (
 	buckets  = 1 << 17
 	ways     = 4 // the cells of a bucket
-	fileSize = (1 + buckets*ways) * int64(unsafe.Sizeof(cell{}))
+	fileSize = int64(unsafe.Sizeof(contents{}))
 	suspect  = 1 << 31
 	anyHash  = 0
 )
@@ -33,25 +33,30 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // recentWrites remembers which writes have lately come, in a mapped file that outlives a kill of the process.
 // Writes that share a cell are taken for each other, so it errs only by suspecting too many.
 type recentWrites struct {
-	path   string
+	file   *os.File
 	mapped []byte
-	*seconds
-	cells []cell
+	*contents
 }
 
-// seconds has the place of the file's first cell.
-type seconds struct {
-	from uint32 // from which the time that writes are kept counts back: now, or the start of a long pipeline
-	now  uint32 // of the last tick
+// contents is what the file holds.
+type contents struct {
+	from  uint32 // the second from which the time that writes are kept counts back: now, or the start of a long pipeline
+	now   uint32 // that of the last tick
+	ticks uint32
+	cells [buckets * ways]cell
 }
 
 // openRecent maps the file, which it creates if need be.
-func openRecent(path string) (*recentWrites, error) {
+func openRecent(path string) (_ *recentWrites, err error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = f.Close() }()
+	defer func() {
+		if err != nil {
+			_ = f.Close()
+		}
+	}()
 	info, err := f.Stat()
 	if err != nil {
 		return nil, err
@@ -66,22 +71,37 @@ func openRecent(path string) (*recentWrites, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mapping %s: %w", path, err)
 	}
-	cells := unsafe.Slice((*cell)(unsafe.Pointer(&mapped[0])), 1+buckets*ways)
-	return &recentWrites{path, mapped, (*seconds)(unsafe.Pointer(&cells[0])), cells[1:]}, nil
+	return &recentWrites{f, mapped, (*contents)(unsafe.Pointer(&mapped[0]))}, nil
+}
+
+// lock shows other processes that this one lives, until it closes the record.
+func (r *recentWrites) lock() error {
+	return unix.FcntlFlock(r.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+}
+
+func (r *recentWrites) isLocked() bool {
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	return unix.FcntlFlock(r.file.Fd(), unix.F_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}
+
+func (r *recentWrites) isRemoved() bool {
+	_, err := os.Lstat(r.file.Name())
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // close also removes the file, unless the next process needs it.
 func (r *recentWrites) close(isNeeded bool) error {
 	if !isNeeded {
-		if err := os.Remove(r.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(r.file.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return unix.Munmap(r.mapped)
+	return errors.Join(unix.Munmap(r.mapped), r.file.Close())
 }
 
 func (r *recentWrites) setTime(from, now time.Duration) {
-	*r.seconds = seconds{1 + uint32(from/time.Second), 1 + uint32(now/time.Second)}
+	r.from, r.now = 1+uint32(from/time.Second), 1+uint32(now/time.Second)
+	r.ticks++
 }
 
 // oldest gives the first second that is within some time of from.
@@ -95,26 +115,43 @@ func (r *recentWrites) note(args [][]byte, keep time.Duration) (isSuspect bool) 
 	for _, arg := range args {
 		hash = crc32.Update(hash, castagnoli, arg)
 	}
-	bucket, oldest := r.cells[hash%buckets*ways:][:ways], r.oldest(keep)
-	fits := func(c cell) bool { return c.at >= oldest && (c.hash == hash || c.hash == anyHash) }
+	return r.put(int(hash%buckets), cell{hash, r.now}, r.oldest(keep))
+}
+
+// put adds a cell to a bucket, in which those before the oldest second are free, unless it is suspect there.
+func (r *recentWrites) put(index int, next cell, oldest uint32) (isSuspect bool) {
+	bucket := r.cells[index*ways:][:ways]
+	fits := func(c cell) bool { return c.at >= oldest && (c.hash == next.hash || c.hash == anyHash) }
 	if slices.ContainsFunc(bucket, func(c cell) bool { return fits(c) && c.at == suspect }) {
 		return true
 	}
-	if i := slices.IndexFunc(bucket, func(c cell) bool { return c.hash == hash && fits(c) }); i >= 0 {
-		bucket[i].at = r.now
+	if i := slices.IndexFunc(bucket, func(c cell) bool { return c.hash == next.hash && fits(c) }); i >= 0 {
+		bucket[i] = next
 	} else if i := slices.IndexFunc(bucket, func(c cell) bool { return c.at < oldest }); i >= 0 {
-		bucket[i] = cell{hash, r.now}
+		bucket[i] = next
 	} else {
 		i = max(slices.IndexFunc(bucket, func(c cell) bool { return c.at != suspect }), 0)
-		bucket[i] = cell{anyHash, max(bucket[i].at, r.now)}
+		bucket[i] = cell{anyHash, max(bucket[i].at, next.at)}
 	}
 	return false
+}
+
+// suspectThoseOf adds another record's writes from some second on as suspects, and reports whether there is any.
+func (r *recentWrites) suspectThoseOf(other *recentWrites, from uint32, keep time.Duration) (hasAny bool) {
+	oldest := r.oldest(keep)
+	for i, c := range other.cells[:] {
+		if c.at >= from {
+			r.put(i/ways, cell{c.hash, suspect}, oldest)
+			hasAny = true
+		}
+	}
+	return hasAny
 }
 
 // suspectLast makes suspects of the writes that came since some time before from, forgets the others, and reports whether there is any.
 func (r *recentWrites) suspectLast(within time.Duration) (hasAny bool) {
 	oldest := r.oldest(within)
-	for i, c := range r.cells {
+	for i, c := range r.cells[:] {
 		if c.at >= oldest {
 			r.cells[i].at, hasAny = suspect, true
 		} else {
@@ -130,7 +167,7 @@ func (r *recentWrites) acquit() {
 	if r.from < r.now {
 		at = r.from
 	}
-	for i, c := range r.cells {
+	for i, c := range r.cells[:] {
 		if c.at == suspect {
 			r.cells[i].at = at
 		}

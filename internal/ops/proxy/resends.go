@@ -1,11 +1,6 @@
 package proxy
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -28,6 +23,7 @@ const errStalled = errNotRun + "the proxy has stood still, and its client may ha
 // suspicion is the proxy's part in that.
 type suspicion struct {
 	recent       *recentWrites
+	predecessors []*predecessor
 	suspectUntil time.Duration // 0 if no write is suspect
 	// The proxy last stood still between these times.
 	stalledAt, wokeAt time.Duration
@@ -37,20 +33,6 @@ type suspicion struct {
 
 // reach is how long before an interruption a write that is resent can have come: with the start of its pipeline, unless that is long.
 func (p *proxy) reach() time.Duration { return longestPipeline + p.Timeout }
-
-// recall takes over from a proxy that served this cluster at this address, and did not stop in order.
-func (p *proxy) recall() (err error) {
-	name := sha256.Sum256([]byte(slices.Min(slices.Collect(maps.Keys(p.byNode))) + " " + p.Listen))
-	p.recent, err = openRecent(filepath.Join(p.Dir, fmt.Sprintf("instep-proxy-%d-%x", os.Geteuid(), name[:8])))
-	if err != nil {
-		return fmt.Errorf("cannot keep a record of recent writes: %w", err)
-	}
-	if p.recent.suspectLast(p.reach()) {
-		p.expectResends()
-	}
-	p.recordTime(p.net.Now())
-	return nil
-}
 
 // recordTime tells the record of recent writes the time, and the start of the oldest long pipeline.
 func (p *proxy) recordTime(now time.Duration) {
@@ -86,6 +68,7 @@ func (p *proxy) tickSuspicion(now time.Duration) {
 	if p.noticeStall(now); p.recent == nil {
 		return
 	}
+	p.watchPredecessors(now)
 	p.watchHangUps(now)
 	if p.suspectUntil != 0 && now >= p.suspectUntil {
 		p.suspectUntil = 0
