@@ -65,6 +65,9 @@ func (l *library) isOneOf(names ...string) bool {
 // TimesPipelinesWhole reports whether the library of this name has one timeout for a pipeline, and then sends all of it again.
 func TimesPipelinesWhole(name string) bool { return (&library{libName: name}).isOneOf("go-redis") }
 
+// ResendsOnANewConnection reports whether the library of this name sends all of a pipeline again so, if a timeout that it was given ends.
+func ResendsOnANewConnection(name string) bool { return (&library{libName: name}).isOneOf("redis-py") }
+
 func (l *library) isAtLeast(major, minor int) bool {
 	var version [2]int
 	_, err := fmt.Sscanf(l.libVersion, "%d.%d", &version[0], &version[1])

@@ -11,7 +11,7 @@ Known since [the proxy was designed](../proxy.md).
 **Fix.** For go-redis, a pipeline begins with the bytes that come when nothing is owed. If it has a write that a resend would repeat, then what the proxy reads of it after 2 s is refused.
 The library reads nothing until it has written all, so the proxy keeps one byte for each refusal, and writes the errors once the client is silent. The same run then took 3.5 s: 353,284 writes were confirmed, the rest refused, and the key had 353,284.
 
-**Not built.** Knowing a resend by its first bytes. Another caller's pipeline can begin with the same.
+**Not built.** Knowing a resend by its first bytes. Another caller's pipeline can begin with the same. [redis-py's is known so](redis-py-resends-a-pipeline-at-its-timeout.md), since its timeout is not.
 
 **Tests.** `TestAPipelineThatGoRedisWouldResendEndsInTime`, `TestAPipelineThatHasOverrunIsReadThoughItsRepliesAreNot` and `TestOtherPipelinesMayTakeAnyTime`.
 

@@ -40,6 +40,7 @@ type client struct {
 	backlog
 	pipeline
 	span
+	attempt
 	proxy  *proxy
 	stream netio.Conn
 	heard  time.Duration
@@ -76,7 +77,7 @@ type client struct {
 func (p *proxy) accept(stream netio.Conn) netio.Handler {
 	p.lastClient++
 	c := &client{Peer: respio.Peer{ID: p.lastClient}, proxy: p, stream: stream, heard: p.net.Now(),
-		isKnown: p.Password == "", replySize: firstReplySize}
+		isKnown: p.Password == "", replySize: firstReplySize, attempt: attempt{openedAt: p.net.Now()}}
 	if len(p.clients) >= p.mostClients() {
 		c.refuse(respio.ErrClients)
 		c.isEnding, c.isClosed = true, true
@@ -96,8 +97,9 @@ func (p *proxy) mostClients() int {
 func (c *client) Received(in []byte) (used int) {
 	p := c.proxy
 	now := p.net.Now()
-	c.hearMore(c.sentAt(now, len(in)))
+	sentAt := c.sentAt(now, len(in))
 	c.extendSpan(now)
+	c.hearMore(sentAt)
 	p.watchPredecessors(now)
 	if c.isKnown {
 		c.heard = now
@@ -145,12 +147,16 @@ func (c *client) reject(o respio.Outcome, first [][]byte) {
 
 // Ended implements netio.Finisher: a client that has closed its half still gets its replies.
 func (c *client) Ended() {
+	c.hangUp()
 	c.isEnding = true
 	c.advance()
 }
 
 // Closed implements netio.Handler. The commands that the client has sent still run.
-func (c *client) Closed(error) { c.isClosed = true }
+func (c *client) Closed(error) {
+	c.hangUp()
+	c.isClosed = true
+}
 
 func (c *client) unread() int { return c.stashed + c.stream.Queued() }
 

@@ -47,6 +47,7 @@ func (c *client) client(e *respio.Encoder, args [][]byte) {
 		c.isPHP = strings.HasPrefix(strings.ToLower(string(args[3])), "phpredis")
 		c.raisesErrors = !c.isPHP
 		c.prefix = redis.PrefixingOf(string(args[3]))
+		c.resendsAnew = redis.ResendsOnANewConnection(string(args[3]))
 		c.isTimedWhole = redis.TimesPipelinesWhole(string(args[3]))
 	}
 	c.Client(e, args)

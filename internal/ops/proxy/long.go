@@ -18,7 +18,8 @@ const untaken = 64 << 10
 type span struct {
 	startedAt time.Duration
 	heldUpAt  time.Duration // 0 if it has not been
-	suspectAt time.Duration // when it first had a write that may be a resend, or 0
+	// refusedFrom is when all its writes are taken for resent ones, if it has had one that may be; or 0.
+	refusedFrom time.Duration
 }
 
 // isLong reports whether the client has been held up in its span, and may not have finished that.
@@ -27,8 +28,10 @@ func (c *client) isLong(now time.Duration) bool {
 }
 
 // extendSpan notes that bytes have come. They begin a new span, unless the client was held up when its last ones came, or since.
+// One whose refusals are kept back has no replies to be held up by.
 func (c *client) extendSpan(now time.Duration) {
-	if !c.isMidway && (!c.isLong(now) || c.heard > c.heldUpAt+stopQuiet) {
+	isRefused := len(c.overrun) > 0 && c.piece >= shortPiece
+	if !c.isMidway && !isRefused && (!c.isLong(now) || c.heard > c.heldUpAt+stopQuiet) {
 		c.span = span{startedAt: now}
 	}
 }
@@ -56,5 +59,5 @@ func (c *client) hasWrittenAround(at time.Duration) bool {
 
 // isLongResend reports whether the span has met a suspect, and has lasted too long for its writes to be judged one by one.
 func (c *client) isLongResend() bool {
-	return c.suspectAt != 0 && (c.proxy.suspectUntil == 0 || c.proxy.net.Now() >= c.suspectAt+pipelineTime)
+	return c.refusedFrom != 0 && (c.proxy.suspectUntil == 0 || c.proxy.net.Now() >= c.refusedFrom)
 }

@@ -22,6 +22,7 @@ type pipeline struct {
 	beganAt      time.Duration
 	piece        int      // the bytes that have been taken since some last ended with a command
 	mayDouble    bool     // it has a write that a resend would repeat
+	firstWrite   uint32   // the hash of its first write without an id, or 0
 	overrun      []effect // of the commands that are yet to be refused. Their errors would take too much room.
 }
 
@@ -32,7 +33,7 @@ func (c *client) hearMore(sentAt time.Duration) {
 	if c.isMidway {
 		return
 	} else if len(c.overrun) == 0 && (len(c.owed) == 0 || c.piece < shortPiece) {
-		c.beganAt, c.mayDouble = sentAt, false
+		c.beganAt, c.mayDouble, c.firstWrite = sentAt, false, 0
 	}
 	c.piece = 0
 }
@@ -70,6 +71,6 @@ func (c *client) refuseOverrun() {
 		c.stream.Write(e.Buf)
 	}
 	if isSilent && c.isAtRest() && !c.isPaused {
-		c.suspectAt = 0 // or a client that is always held up would be refused for good
+		c.refusedFrom = 0 // or a client that is always held up would be refused for good
 	}
 }

@@ -109,12 +109,15 @@ func (r *recentWrites) oldest(within time.Duration) uint32 {
 	return uint32(max(int64(r.from)-int64(within/time.Second)-1, 1))
 }
 
-// note records a write for some time, unless it is suspect.
-func (r *recentWrites) note(args [][]byte, keep time.Duration) (isSuspect bool) {
-	var hash uint32
+func hashOf(args [][]byte) (hash uint32) {
 	for _, arg := range args {
 		hash = crc32.Update(hash, castagnoli, arg)
 	}
+	return hash
+}
+
+// note records a write for some time, unless it is suspect.
+func (r *recentWrites) note(hash uint32, keep time.Duration) (isSuspect bool) {
 	return r.put(int(hash%buckets), cell{hash, r.now}, r.oldest(keep))
 }
 

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ const errStalled = errNotRun + "the proxy has stood still, and its client may ha
 type suspicion struct {
 	recent       *recentWrites
 	predecessors []*predecessor
+	overdue      []*client
 	suspectUntil time.Duration // 0 if no write is suspect
 	// The proxy last stood still between these times.
 	stalledAt, wokeAt time.Duration
@@ -69,6 +71,7 @@ func (p *proxy) tickSuspicion(now time.Duration) {
 		return
 	}
 	p.watchPredecessors(now)
+	p.listOverdue(now)
 	p.watchHangUps(now)
 	if p.suspectUntil != 0 && now >= p.suspectUntil {
 		p.suspectUntil = 0
@@ -109,11 +112,15 @@ func (c *client) mayBeResend(e effect, args [][]byte) bool {
 	if !e.mayDouble() || !c.isKnown {
 		return false
 	}
-	c.wroteAt = c.heard
-	isSuspect := c.proxy.recent.note(args, c.proxy.reach())
-	if isSuspect && c.suspectAt == 0 {
-		c.suspectAt = c.heard
+	hash := hashOf(args)
+	c.firstWrite = cmp.Or(c.firstWrite, hash|1)
+	isSuspect := c.proxy.recent.note(hash, c.proxy.reach())
+	if c.wroteAt == 0 && c.repeatsOverdue() {
+		c.refusedFrom = c.heard
+	} else if isSuspect && c.refusedFrom == 0 {
+		c.refusedFrom = c.heard + pipelineTime
 	}
+	c.wroteAt = c.heard
 	return isSuspect || c.isLongResend()
 }
 

@@ -110,7 +110,7 @@ func TestAllRecentWritesAreSuspectAndFewOthers(t *testing.T) {
 		r := newWorld(t, "").recent
 		suspects := func(value string) (count int) {
 			for i := range writes {
-				if r.note([][]byte{strconv.AppendInt(nil, int64(i)*2654435761, 36), []byte(value)}, time.Second) {
+				if r.note(hashOf([][]byte{strconv.AppendInt(nil, int64(i)*2654435761, 36), []byte(value)}), time.Second) {
 					count++
 				}
 			}
