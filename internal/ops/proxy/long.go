@@ -28,9 +28,9 @@ func (c *client) isLong(now time.Duration) bool {
 }
 
 // extendSpan notes that bytes have come. They begin a new span, unless the client was held up when its last ones came, or since.
-// One whose refusals are kept back has no replies to be held up by.
+// A resend whose refusals are kept back has no replies to be held up by. That sign is only for redis-py, as a stream of calls gives it too.
 func (c *client) extendSpan(now time.Duration) {
-	isRefused := len(c.overrun) > 0 && c.piece >= shortPiece
+	isRefused := c.resendsAnew && len(c.overrun) > 0 && c.piece >= shortPiece
 	if !c.isMidway && !isRefused && (!c.isLong(now) || c.heard > c.heldUpAt+stopQuiet) {
 		c.span = span{startedAt: now}
 	}
