@@ -16,7 +16,7 @@ const (
 )
 
 func TestALateMessageIsFoundWhereverItComesFrom(t *testing.T) {
-	for name, want := range map[string]string{"price": isLate, "receipt": isLate, "mirrors": isLate, "tries": isOK} {
+	for name, want := range map[string]string{"price": isLate, "receipt": isLate, "mirrors": isLate, "inbox": isLate, "tries": isOK} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -30,8 +30,9 @@ func TestALateMessageIsFoundWhereverItComesFrom(t *testing.T) {
 
 // doubling is a client that numbers its requests, and a server that doubles their values. The client's reply is got, at the label done.
 const doubling = `variables asks = <<>>, answers = BOX, ticks = <<>>;
-    define { IsFor(message, number) == LET theirs == message.id IN theirs = number }
-    process (Client = 0) variables id = 0, n = 0, got = 0, left = 0, behind = 0, heap = {}, m = [id |-> 0, v |-> 0]; {
+    define { IsFor(message, number) == LET theirs == message.id IN theirs = number
+             Any(set) == CHOOSE x \in set : TRUE }
+    process (Client = 0) variables id = 0, n = 0, got = 0, left = 0, behind = 0, heap = {}, filed = <<0, 0, 0>>, m = [id |-> 0, v |-> 0]; {
     ask:  while (id < 3) {
               with (k \in 1..N) { n := k }; id := id + 1; got := -1; left := 2;
     send:     asks := Append(asks, [id |-> id, v |-> n]);
@@ -54,6 +55,9 @@ func checkDoubling(t *testing.T, kind, server, wait string) string {
 	dir := algorithmIn(t, text, "")
 	must(t, os.WriteFile(filepath.Join(dir, "M.cfg"), []byte("CONSTANT N = 2\nCHECK_DEADLOCK FALSE"), 0o600))
 	settings := client + "reply.done = 'got'\n[mailbox.answers]\nkind = '" + kind + "'\n"
+	if kind == "set" && strings.Contains(wait, "Any(") {
+		settings += "refines = false\n" // or the check may first find that a node's copy of the set gives another message
+	}
 	if strings.Contains(server, "ticks") {
 		settings += "[mailbox.ticks]\nkind = 'sequence'"
 	}
@@ -81,7 +85,27 @@ func TestAClientMayDropALateMessageButNotUseIt(t *testing.T) {
 		"it draws its own from a set":     {"set", orGiveUp(`with (x \in {y \in answers : y.id = id}) { got := x.v; answers := answers \ {x} }`), isOK},
 		"it draws any, and looks":         {"set", orGiveUp(`with (x \in answers) { answers := answers \ {x}; if (x.id = id) { got := x.v } }`), isOK},
 		"its own is in a growing set":     {"set", orGiveUp(`with (x \in answers) { await x.id = id; got := x.v }`), isOK},
+		"it tidies up after a drop":       {"", orGiveUp("TAKE; if (m.id = id) { got := m.v } else { got := -2 }; tidy: if (m.v > 0) { m := [id |-> 0, v |-> 0] }"), isOK},
+		"it tidies up, and gives up":      {"", orGiveUp("TAKE; if (m.id = id) { got := m.v }; tidy: if (m.v > 0) { m := [id |-> 0, v |-> 0] }"), isOK},
+		"it compares with the last":       {"", orGiveUp("TAKE; if (m.id > id - 1) { got := m.v } else { got := -2 }"), isOK},
+		"it drops a range":                {"", orGiveUp(`TAKE; if (m.id \in 1..id-1) { got := -2 } else { got := m.v }`), isOK},
+		"it subtracts":                    {"", orGiveUp("TAKE; if (m.id - id = 0) { got := m.v } else { got := -2 }"), isOK},
+		"any drop may end as a timeout":   {"", orGiveUp(`TAKE; if (m.id \div id = 1) { got := m.v }`), isOK},
+		"any drop may lead to a retry":    {"", orGiveUp(`TAKE; if (m.id \div id = 1) { got := m.v }`) + `; retry: if (got = -1 /\ left > 1) { left := 1; goto send }`, isOK},
+		"it files by number":              {"", "either { TAKE; filed[m.id] := m.v } or { goto done }; use: got := filed[id]", isOK},
+		"it searches what it has kept":    {"", `either { TAKE; heap := heap \cup {m} } or { goto done }; use: got := IF \E x \in heap : x.id = id THEN 1 ELSE 0`, isOK},
+		"it picks its own":                {"set", `await \E x \in answers : x.id = id; got := Any({x \in answers : x.id = id}).v`, isOK},
+		"it picks each, and looks":        {"set", orGiveUp(`await answers # heap; m := Any(answers \ heap); heap := heap \cup {m}; if (m.id = id) { got := m.v } else { goto wait }`), isOK},
+		"it picks the highest ever":       {"set", `await \E x \in answers : x.id = id; got := Any({x \in answers : x.id = id}).v + (CHOOSE x \in answers : \A y \in answers : y.v <= x.v).v`, isOK},
 
+		"it confirms by any lower number":   {"", orGiveUp("TAKE; if (m.id <= id) { got := 1 }"), isLate},
+		"it confirms by the last number":    {"", orGiveUp("TAKE; if (m.id > id - 2) { got := 1 }"), isLate},
+		"it confirms what it files":         {"", orGiveUp("TAKE; filed[m.id] := m.v; got := 1"), isLate},
+		"it files under its own number":     {"", "either { TAKE; filed[id] := m.v } or { goto done }; use: got := filed[id]", isLate},
+		"one answer is like a timeout":      {"", "either { TAKE; got := m.v } or { got := 2 }", isLate},
+		"it branches to another read":       {"", orGiveUp("TAKE; if (m.v = 2) { one: " + orGiveUp("TAKE; if (m.id = id) { got := 1 }") + " } else { two: " + orGiveUp("TAKE; if (m.id = id) { got := 0 }") + " }"), isLate},
+		"it picks a used one again":         {"set", `await answers # {}; got := (CHOOSE x \in answers : TRUE).v`, isLate},
+		"it branches on a used one":         {"set", `await answers # {}; if (Any(answers).v = 2) { got := 1 } else { got := 0 }`, isLate},
 		"it uses any":                       {"", orGiveUp("TAKE; got := m.v"), isLate},
 		"it takes any for a confirmation":   {"", orGiveUp(peek + "got := 1" + pop), isLate},
 		"it branches on the content":        {"", orGiveUp("TAKE; look: if (m.v > n) { got := 1 } else { got := 0 }"), isLate},
@@ -101,6 +125,20 @@ func TestAClientMayDropALateMessageButNotUseIt(t *testing.T) {
 			t.Parallel()
 			expect(t, c.want, checkDoubling(t, cmp.Or(c.kind, "sequence"), "", c.wait))
 		})
+	}
+}
+
+func TestALateMessageMayPromptOnlyAnAcknowledgement(t *testing.T) {
+	const (
+		servers = `process (Server = 1) { serve: while (TRUE) { ANSWER } } process (Sink = 2) { sink: while (TRUE) { await ticks # <<>>; ticks := Tail(ticks) } }`
+		tell    = "ticks := Append(ticks, 0)"
+	)
+	for wait, want := range map[string]string{
+		"either { TAKE; " + tell + "; if (behind > 0) { behind := behind - 1; goto wait } else { got := m.v } } or { behind := behind + 1 }": isOK,
+		"either { TAKE; " + tell + " } or { goto done }; next: either { TAKE; if (m.id = id) { got := 1 } } or { skip }":                     isLate,
+		"either { TAKE; if (m.v = 2) { " + tell + "; goto wait } } or { skip }":                                                              isLate,
+	} {
+		expect(t, want, checkDoubling(t, "sequence", servers, wait))
 	}
 }
 
@@ -131,8 +169,9 @@ func TestARequestMayRelyOnAnOldMessageOfASetThatOnlyGrows(t *testing.T) {
 		filter = `with (x \in {y \in msgs : y.type = "decided"}) { got := x.v }`
 		guard  = `with (x \in msgs) { await x.type = "decided"; got := x.v }`
 		branch = `with (x \in msgs, type = x.type) { if (type = "decided") { got := x.v } else { goto wait } }`
+		choose = `await \E x \in msgs : x.type = "decided"; got := (CHOOSE x \in msgs : x.type = "decided").v`
 	)
-	for _, wait := range []string{filter, guard, branch} {
+	for _, wait := range []string{filter, guard, branch, choose} {
 		for decision, want := range map[string]string{once: isOK, "m.v": isLate} {
 			dir := algorithmIn(t, `variables msgs = {};
     process (Client = 0) variables id = 0, got = 0; {

@@ -11,12 +11,16 @@ import (
 // This file asserts that a client's reply owes nothing to a late message. Each of the client's expressions gets a
 // *shadow*: its value had the late messages not been there. A reply must equal its shadow, and so must what is sent on.
 //
-// A guard that differs from its shadow *misleads* the client, which must not reply until it has looked at that
-// mailbox again, or has *rejected* the message: it has compared a part of it with a number of its own, and found another.
+// A guard that differs from its shadow *misleads* the client, which may then send and reply only what it could anyway
+// (see anyway.go). That lasts until it has looked at that mailbox again, or has *rejected* the message
+// (see rejection.go).
 
 // shadows is the scope of a statement of a client's step.
 type shadows struct {
 	*audit
+	step    *ir.Step
+	after   []ir.Stmt              // what follows the statement in its step
+	others  *ir.Expr               // the deeds to which the other branches of the enclosing eithers lead
 	names   map[*ir.Bound]*ir.Expr // the shadow of each name that a `with` has bound
 	source  *env                   // and what it is made from
 	looked  []*mailbox             // by the step so far
@@ -33,10 +37,13 @@ func (a *audit) addShadows() {
 			}
 		})
 	}
+	a.defineDeeds()
 	for _, step := range a.process.Steps {
-		step.Body = shadows{audit: a}.block(step.Body)
+		step.Body = shadows{audit: a, step: step, others: literal(value.EmptySet)}.block(step.Body)
 	}
 }
+
+func (h shadows) label() *ir.Expr { return literal(value.String(h.step.Label)) }
 
 func (a *audit) isShadowed(v *ir.Var) bool {
 	return !v.Ghost && !a.isMailbox(v) && !slices.Contains([]*ir.Var{a.Design.PC, a.owed, a.notes, a.effects}, v)
@@ -57,14 +64,22 @@ func assignedBy(s *ir.Assign) func(*ir.Expr) bool {
 // block keeps the statements of body themselves, since mailboxes know them by their addresses.
 func (h shadows) block(body []ir.Stmt) (out []ir.Stmt) {
 	h.names = maps.Collect(maps.All(h.names))
+	after := h.after
 	for i, stmt := range body {
+		h.after = slices.Concat(body[i+1:], after)
 		s := h.lateScript()
 		s.when("notes[self].exposed", func(s *script) { h.before(s, stmt) })
 		if len(s.body[0].(*ir.If).Then) > 0 {
 			out = append(out, s.body...)
 		}
+		inner := h
+		if _, ok := stmt.(*ir.Either); ok {
+			s = h.lateScript().with("others", h.others).with("anyway", h.anyway(slices.Concat(body[i:], after)))
+			s.let("others", `IF notes[self].exposed /\ ~effects[self].misled THEN others \cup anyway ELSE {}`)
+			inner.others, out = s.expr("others"), append(out, s.body...)
+		}
 		for _, block := range ir.Blocks(stmt) {
-			*block = h.block(*block)
+			*block = inner.block(*block)
 		}
 		out = append(append(out, stmt), h.bind(stmt, body[i+1:])...)
 	}
@@ -73,6 +88,9 @@ func (h shadows) block(body []ir.Stmt) (out []ir.Stmt) {
 
 // before adds to s what precedes a statement.
 func (h *shadows) before(s *script, stmt ir.Stmt) {
+	if h.needsMessage(stmt) {
+		h.read(s, ir.Operands(stmt)[0])
+	}
 	switch stmt := stmt.(type) {
 	case *ir.Either:
 		ir.WalkStmts([]ir.Stmt{stmt}, func(inner ir.Stmt) {
@@ -81,15 +99,18 @@ func (h *shadows) before(s *script, stmt ir.Stmt) {
 			}
 		})
 	case *ir.Await:
-		h.guard(s, stmt.Cond)
+		h.guard(s, stmt.Cond, func(s *script) { h.mislead(s, stmt.Cond, h.others) })
 	case *ir.If:
-		h.guard(s, stmt.Cond)
+		h.guard(s, stmt.Cond, func(s *script) {
+			h.mislead(s, stmt.Cond, operation(ir.OpUnion, h.others, h.anyway(slices.Concat([]ir.Stmt{stmt}, h.after))))
+			s.with("hasContent", h.hasContent(stmt.Cond)).when("hasContent", func(s *script) { s.assign("effects[self].branched", "TRUE") })
+		})
 	case *ir.Choose:
 		h.look(s, stmt.Set)
 	case *ir.Assign:
 		if h.isShadowed(stmt.Var) {
 			h.assignment(s, stmt)
-		} else if slices.ContainsFunc(h.boxes, func(b *mailbox) bool { return b.isAddedTo([]ir.Stmt{stmt}) }) {
+		} else if h.isSend(stmt) {
 			h.send(s, stmt)
 		}
 	case *ir.Let:
@@ -110,7 +131,7 @@ func (h *shadows) bind(stmt ir.Stmt, rest []ir.Stmt) []ir.Stmt {
 	case *ir.Choose:
 		s.with("set", h.plainShadow(stmt.Set)).with("chosen", named(stmt.Name)).let("shadow", `CHOOSE m \in {chosen} : m \in set`)
 		s.with("differs", differs(named(stmt.Name), s.expr("shadow")))
-		s.when(`notes[self].exposed /\ differs`, func(s *script) { h.mislead(s, stmt.Set) })
+		s.when(`notes[self].exposed /\ differs`, func(s *script) { h.mislead(s, stmt.Set, h.others) })
 		h.preferFresh(s, stmt, rest)
 		h.source = h.source.bind(stmt.Name, closure{stmt.Set, h.source})
 	default:
@@ -118,52 +139,6 @@ func (h *shadows) bind(stmt ir.Stmt, rest []ir.Stmt) []ir.Stmt {
 	}
 	h.names[boundBy(stmt)] = s.expr("shadow")
 	return s.body
-}
-
-// preferFresh is for a choice from a set that only grows. An answer stays in that, and a later request may well rely on
-// what it says. So it misleads nobody, but if a fresh message would do as well, that is its shadow.
-func (h shadows) preferFresh(s *script, choice *ir.Choose, rest []ir.Stmt) {
-	growing := slices.DeleteFunc(h.boxesIn(choice.Set), func(b *mailbox) bool { return !b.grows() })
-	if len(growing) == 0 {
-		return
-	}
-	h.drawn = append(h.drawn, growing...)
-	h.drawing = true
-	other := &ir.Bound{Name: "other"}
-	s.with("fresh", h.plainShadow(choice.Set))
-	s.with("others", filter(other, s.expr("fresh"), holds(h.goesAlike(rest, map[*ir.Bound]*ir.Expr{choice.Name: named(other)}))))
-	s.with("replaces", holds(s.expr(`chosen \notin fresh /\ others # {}`)))
-	s.let("shadow", `IF notes[self].settled /\ replaces THEN CHOOSE m \in others : TRUE ELSE shadow`)
-}
-
-// goesAlike says that the guards of body have the same values with other meanings of some names.
-func (h shadows) goesAlike(body []ir.Stmt, names map[*ir.Bound]*ir.Expr) *ir.Expr {
-	names = maps.Clone(names)
-	other := func(e *ir.Expr) *ir.Expr { return h.lowered(h.Replace(e, nil, nil, names)) }
-	alike := operation(ir.OpAnd)
-	for i, stmt := range body {
-		switch stmt := stmt.(type) {
-		case *ir.Let:
-			names[stmt.Name] = other(stmt.Value)
-			alike.Args = append(alike.Args, bound(stmt.Name, stmt.Value, h.goesAlike(body[i+1:], names)))
-			return alike
-		case *ir.Await:
-			alike.Args = append(alike.Args, other(stmt.Cond))
-		case *ir.If:
-			alike.Args = append(alike.Args, operation(ir.OpIf, stmt.Cond,
-				operation(ir.OpAnd, other(stmt.Cond), h.goesAlike(stmt.Then, names)),
-				operation(ir.OpAnd, operation(ir.OpNot, other(stmt.Cond)), h.goesAlike(stmt.Else, names))))
-		case *ir.Either:
-			ways := operation(ir.OpOr)
-			for _, branch := range stmt.Branches {
-				ways.Args = append(ways.Args, h.goesAlike(branch.Body, names))
-			}
-			alike.Args = append(alike.Args, ways)
-		case *ir.Choose:
-			return alike
-		}
-	}
-	return alike
 }
 
 // boxesIn lists the mailboxes that e reads, also through names.
@@ -176,16 +151,24 @@ func (h *shadows) look(s *script, e *ir.Expr) {
 	for _, b := range h.boxesIn(e) {
 		if !slices.Contains(h.looked, b) {
 			h.looked = append(slices.Clip(h.looked), b)
-			s.with("box", literal(value.String(b.v.Name))).assign("effects[self]", "Looking(effects[self], box)")
+			s.with("box", literal(value.String(b.v.Name))).with("label", h.label()).assign("effects[self]", "Looking(effects[self], box, label)")
 		}
 	}
 }
 
-func (h shadows) mislead(s *script, e *ir.Expr) {
+// read notes how the client gets a message. The copies of a statement are one way.
+func (h shadows) read(s *script, e *ir.Expr) {
+	if !slices.Contains(h.reads, e) {
+		h.reads = append(h.reads, e)
+	}
+	s.with("way", number(slices.Index(h.reads, e)+1)).assign("effects[self]", "Reading(effects[self], way)")
+}
+
+func (h shadows) mislead(s *script, e, anyway *ir.Expr) {
 	for _, b := range h.boxesIn(e) {
 		s.with("box", literal(value.String(b.v.Name))).assign("effects[self]", "Meeting(effects[self], box)")
 	}
-	s.assign("effects[self].misled", "TRUE")
+	s.with("anyway", anyway).when("~effects[self].misled", func(s *script) { s.assign("effects[self]", "Misled(effects[self], anyway)") })
 }
 
 func (h shadows) reject(s *script, e *ir.Expr) {
@@ -194,10 +177,10 @@ func (h shadows) reject(s *script, e *ir.Expr) {
 	}
 }
 
-func (h *shadows) guard(s *script, cond *ir.Expr) {
+func (h *shadows) guard(s *script, cond *ir.Expr, mislead func(*script)) {
 	h.look(s, cond)
 	h.reject(s, cond)
-	s.with("differs", h.differs(cond)).when("differs", func(s *script) { h.mislead(s, cond) })
+	s.with("differs", h.differs(cond)).when("differs", mislead)
 }
 
 // assignment makes the same change to the variable's shadow, unless only a late message has led to it.
@@ -234,18 +217,21 @@ func (h shadows) isTally(v *ir.Var) bool {
 	})
 }
 
-// send notes a message that is made of a late one. The client may acknowledge one that it rejects.
+// send notes a message that is made of a late one, or that only a late one has led to. The client may acknowledge one that it rejects.
 func (h shadows) send(s *script, assign *ir.Assign) {
 	if assign.Edit == ir.EditSet { // its value has all that is in the box
 		h.ignored = assign.Var
 	}
 	s.with("differs", h.differs(operation(ir.OpTuple, ir.Operands(assign)...)))
-	s.when(`~effects[self].rejected /\ differs`, func(s *script) { s.assign("effects[self].passed", "TRUE") })
+	s.with("isAnyway", holds(s.with("deed", h.sending(assign)).expr(`deed \in effects[self].anyway`)))
+	s.when(`~effects[self].rejected /\ (effects[self].misled \/ differs) /\ ~isAnyway`, func(s *script) {
+		s.assign("effects[self]", "Passing(effects[self], differs)")
+	})
 }
 
 func (h shadows) reply(s *script, result *ir.Expr, at path) {
-	s.with("differs", h.differs(result))
-	s.require(at.step.Pos, `owed[self] = ahead \/ ~(effects[self].misled \/ effects[self].passed \/ differs)`, "client."+h.process.Name+".reply: "+at.reply.name+
+	s.with("differs", h.differs(result)).with("isAnyway", holds(s.with("result", result).expr(`Reply(result) \in effects[self].anyway`)))
+	s.require(at.step.Pos, `owed[self] = ahead \/ ~(effects[self].passed \/ ((effects[self].misled \/ differs) /\ ~isAnyway))`, "client."+h.process.Name+".reply: "+at.reply.name+
 		" is reached on a late message for an earlier request, so a client would get that one's reply; number the requests, and drop a message with another number")
 	s.assign("effects[self]", "Unaffected")
 	s.assign("notes[self].exposed", "FALSE")
@@ -276,7 +262,10 @@ func (h shadows) inBoxes(e *ir.Expr) *ir.Expr {
 }
 
 // plainShadow is e with the shadow of all that it reads.
-func (h shadows) plainShadow(e *ir.Expr) *ir.Expr {
+func (h shadows) plainShadow(e *ir.Expr) *ir.Expr { return h.freshly(closure{Expr: e}, h.inAll) }
+
+// inAll is inBoxes with the shadows of the variables too.
+func (h shadows) inAll(e *ir.Expr) *ir.Expr {
 	for _, read := range h.written {
 		if slices.Contains(ir.Mentions(e), read.Var) {
 			s := h.lateScript().with("name", literal(value.String(read.Var.Name))).with("real", read)
@@ -306,7 +295,7 @@ func (h shadows) isFromBox(e *ir.Expr) *ir.Expr {
 	if len(h.boxesIn(e)) == 0 {
 		return literal(value.False)
 	}
-	return differs(e, h.inBoxes(e))
+	return differs(e, h.freshly(closure{Expr: e}, h.inBoxes))
 }
 
 // hasContent says that e has something of a late message, which may be in a variable.
@@ -318,30 +307,4 @@ func (h shadows) hasContent(e *ir.Expr) *ir.Expr {
 		}
 	}
 	return h.lateScript().with("names", literal(value.Set(names...))).with("isFromBox", h.isFromBox(e)).expr(`HoldsContent(effects[self], names) \/ isFromBox`)
-}
-
-// mismatch is a disjunction, which says that a comparison in c finds a late message's number to be none of the client's, or an earlier one.
-func (h shadows) mismatch(c closure) *ir.Expr {
-	found := operation(ir.OpOr)
-	add := func(theirs, own int, relation ir.Op) {
-		late, number := c.arg(theirs).standalone(), c.arg(own).standalone()
-		if !ir.DependsOnlyOn(late, h.process.Self) && !ir.DependsOnlyOn(number, h.process.Self) && len(h.boxesIn(number)) == 0 {
-			found.Args = append(found.Args, holds(operation(ir.OpAnd, h.hasContent(late), operation(ir.OpNot, h.hasContent(number)), operation(relation, late, number))))
-		}
-	}
-	switch c = c.follow(); c.Op {
-	case ir.OpAnd, ir.OpOr, ir.OpNot, ir.OpImplies, ir.OpIf, ir.OpCase:
-		for i := range c.Args {
-			found.Args = append(found.Args, h.mismatch(c.arg(i)).Args...)
-		}
-	case ir.OpEq, ir.OpNe:
-		add(0, 1, ir.OpNe)
-		add(1, 0, ir.OpNe)
-	case ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe:
-		add(0, 1, ir.OpLt)
-		add(1, 0, ir.OpLt)
-	case ir.OpIn, ir.OpNotIn:
-		add(0, 1, ir.OpNotIn)
-	}
-	return found
 }
