@@ -28,6 +28,29 @@ A variable that is only ever added to or taken from may count late messages, as 
 
 In a set that only grows, an answer stays. A client of a consensus rightly reads the old decision, so there an answered request's message counts only if a fresh one passes the same guards and changes the reply.
 
+## What a misled client may do
+
+At first a misled client could send any constant, and give no reply. That [passed a wrong client](bugs/a-late-verdict-in-a-shared-inbox-books-a-fraud.md), and [refused right ones](bugs/numbered-clients-are-refused-as-late.md).
+
+| Option | Outcome |
+| --- | --- |
+| End the suspicion where the branches join | Not built. It needs the other branch's assignments in the shadows, which are wrong once the client waits again. |
+| Take each write at a message's key for a drop | Not built. It passes a client that files a late answer and then confirms. |
+| **Follow the client from the misleading guard on, with the shadows and no further message** | It may send and reply whatever it could on those ways, as after a timeout. |
+
+The ways are followed for 64 steps, and end at a `with` that chooses. What lies beyond counts as impossible, so the bounds can only refuse.
+This does not replace the judgement of a drop, since a client may reply otherwise after a drop than after a timeout.
+
+The fixer wrote 68 right clients and 35 wrong ones, most of them aimed at these bugs, and amended the rules until all came out right. So the last row is no independent measure.
+
+| | Right ones passed | Wrong ones found |
+| --- | --- | --- |
+| Release 0.5.0 | 68 | 0 |
+| The first shadows | 36 | 25 |
+| With these rules | 68 | 35 |
+
+A model of two numbered clients has 110,889 states with and without them, and took 0.9 s and 0.8 s, in one run each.
+
 ## Wrong guesses
 
 - The shadow first kept its old value at an assignment from an old message. That is the last request's reply, so an answer that was used twice equalled its shadow.
@@ -42,5 +65,6 @@ Only a design with `[client]` and a `reply` pays. TLC cannot ask whether an expr
 ## Left
 
 - A request with the last one's choices counts as its retry.
-- A client that replies at once after it has dropped a message by another test, such as `m.id - id = 0`, is refused. It may wait again, or write `m.id = id`.
-- In a set that only grows, only a `with` is judged after an answered request.
+- A client that drops a message by another test, such as `m.id \div id = 1`, is refused if it then does what no timeout leads to. It may wait again, or write `m.id = id`.
+- A drop is judged by the comparison, and not by the branch. A client that confirms just because the number is a lower one passes, if its reply has nothing of the message.
+- In a set that only grows, only a `with` or a `CHOOSE` is judged after an answered request, and no `CHOOSE` inside a quantifier or a set's constructor. An `\E` is taken to ask for a fact.
