@@ -63,8 +63,8 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
 
         \* The requests that wait for each token.
         promised = <<>>,    \* @type: Bytes -> Seq({conn: Int, seq: Int, key: Bytes, marks: Set(Bytes)});
-        \* The key of each token that has been waited for in vain and has no reply yet, and how many such each key has.
-        stuckTokens = <<>>, \* @type: Bytes -> {key: Bytes};
+        \* The tokens that have been waited for in vain and have no reply yet, and how many of each key's are stuck.
+        lateTokens = <<>>,  \* @type: Bytes -> {key: Bytes, isStuck: Bool};
         stuckKeys = <<>>,   \* @type: Bytes -> Int;
 
         \* The tokens and the deferred requests that were there a period ago, and the requests that wait no longer.
@@ -182,19 +182,33 @@ Impatient(c, failure) == IF c.id = "" /\ c.op \notin IdOps THEN failure ELSE Unk
         oldTokens := oldTokens \ {token};
     }
 
-    macro Unstick(token) {
-        if (token \in DOMAIN stuckTokens) {
-            with (key = stuckTokens[token].key) { CountDown(stuckKeys, key); };
-            stuckTokens := Remove(stuckTokens, token);
+    macro ForgetLate(token) {
+        if (token \in DOMAIN lateTokens) {
+            with (late = lateTokens[token]) { if (late.isStuck) { CountDown(stuckKeys, late.key); }; };
+            lateTokens := Remove(lateTokens, token);
+        };
+    }
+
+    macro NoteLate(token, held, stuck) {
+        ForgetLate(token);
+        lateTokens := (token :> [key |-> held, isStuck |-> stuck]) @@ lateTokens;
+        if (stuck) { CountUp(stuckKeys, held); };
+    }
+
+    \* A message that names a late token tries its command again. If that sends nothing, it waits only for the others
+    \* that hold its key. It is then not stuck, for it ends once they yield.
+    macro FollowLate(names, made) {
+        if (lateTokens # <<>>) {
+            for (which \in 1..Len(names)) {
+                if (names[which] \in DOMAIN lateTokens) {
+                    with (token = names[which], key = lateTokens[token].key) { NoteLate(token, key, HasBegun(made)); };
+                };
+            };
         };
     }
 
     macro BreakPromise(token) {
-        Unstick(token);
-        with (key = promised[token][1].key) {
-            stuckTokens := (token :> [key |-> key]) @@ stuckTokens;
-            CountUp(stuckKeys, key);
-        };
+        with (key = promised[token][1].key) { NoteLate(token, key, TRUE); };
         Fulfil(token, Unknown);
     }
 

@@ -164,6 +164,7 @@ LackingFor(c, level) == IF c.ticket = 1 /\ HasFixes(level) THEN Lacking(level) \
         with (command = CommandIn(message, MessageOps)) {
             SweepNamed(command);
             with (effects = Arrived(StateLacking(table, rows, now, missing), message)) {
+                FollowLate(command.args, effects);
                 for (nth \in 1..Len(effects)) { with (effect = effects[nth]) { Effect(effect); }; };
             };
         };

@@ -92,7 +92,7 @@ Absent(t, keys) == {k \in keys : k \notin DOMAIN t}
         else if (e.space = "strings") { StringEffect(e); }
         else if (e.space = "mail") { Post(e); }
         else {
-            Unstick(e.key);
+            ForgetLate(e.key);
             if (e.key \in DOMAIN promised) { with (outcome = IF serving THEN ResolvedTo(e) ELSE Unknown) { Fulfil(e.key, outcome); }; };
         };
     }

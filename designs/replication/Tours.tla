@@ -96,12 +96,17 @@ LevelTours == {
     Tour(<<Asking(<<"once", "once">>), Pressed(OneBeat)>>, <<Patiently(Limiting(0))>>),
     Tour(<<>>, <<Limiting(0), Piping(<<"get", "incr">>)>>)}
 
+(* A lock that waits for another group is never freed. *)
+Wearying(stop) == [stop EXCEPT !.wearies = 2]
+Stuck == Wearying(Asking(<<"lock far">>))
+
 Reminding(n, stop) == [stop EXCEPT !.reminders = n]
 MailTours == {Tour(stops, <<>>) : stops \in {
     <<Reminding(1, Asking(<<"tell", "tell">>))>>,
     <<Reminding(2, Asking(<<"tell far", "tell far">>)), Asking(<<"routes", "state", "forge">>)>>,
     <<Asking(<<"tell", "tell", "tell">>)>>, <<Asking(<<"long tell">>)>>,
     <<[shortages |-> 1] @@ Asking(<<"tell">>)>>,
+    <<[shortages |-> 1] @@ Wearying(Asking(<<"lock by b">>)), Reminding(2, Pausing)>>, <<Stuck, Asking(<<"lock b by k">>)>>,
     <<Asking(<<"tell far">>), OneBeat, Reminding(1, Patiently(OneBeat))>>,
     <<Asking(<<"offer">>)>> \o At(3, <<Asking(<<"offer">>)>>),
     <<Asking(<<"tell">>), Limiting(3), Limiting(0)>>, <<Pressed(Asking(<<"tell">>))>>,
@@ -228,9 +233,6 @@ SessionTours ==
         <<Safely(Limiting(1)), Safely(Resigning), Batching(Piping(<<"get", "incr", "get", "next set">>))>>,
         <<Ordering(<<OrderTo(1, "trust", Tags * Tags * EraTerms)>>), Electing(1), Asking(<<"next set">>)>>}}
 
-(* A lock that waits for another group is never freed. *)
-Wearying(stop) == [stop EXCEPT !.wearies = 2]
-Stuck == Wearying(Asking(<<"lock far">>))
 LockTours == {Tour(stops, <<>>) : stops \in {
     <<Resigning, Batching(Piping(<<"lock", "lock", "get", "set">>))>>,
     <<Stuck, Wearying(Piping(<<"get", "set once", "lock far", "add">>))>>,

@@ -159,7 +159,7 @@ EXTENDS Entries
         bulky := 0;
         InheritBackup();
         logged := kept;
-        stuckTokens := <<>>;  \* a snapshot may have passed over their replies
+        lateTokens := <<>>;  \* a snapshot may have passed over their replies
         stuckKeys := <<>>;
         Restart(patience);
     }

@@ -6,6 +6,9 @@
 
 **Cause.** The payer's group refuses it without asking the payee's, which has the receipt.
 
+**The payer's group alone cannot mend it.** After `trust`, its state is the same whether the transfer was made or never sent. So it must ask the payee's group, or give up `NOFUNDS` for every transfer with an id.
+To ask is a new message and a new state of a transfer, which the models of payments and losses would need too. That is the fix left to try.
+
 **What reports it.** `trust` exits with 3, and names the two groups. `backup --audit` lists the transfer as `undebited` while its id lasts, also after that repeat.
 
 | Option, judged on paper | Why not |

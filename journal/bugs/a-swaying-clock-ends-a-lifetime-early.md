@@ -9,6 +9,11 @@
 **Fix,** behind level 56. An id with a number of seconds is kept 2 s longer. One with `@T` needs nothing: if it ends early, a repeat gets `IDEXPIRED`.
 A client cannot tell when the level rises, so `judge` lets an id end anywhere in those 2 s.
 
+**Tried for keys.** A leader never goes by its own clock, and a poll waits 100 ms for every node, so that its result is the median. With all five nodes up, the lease then lasted. With two paused, it got a second holder after 4.6 s.
+
+**No rule with one time can close it,** while a bare majority may serve. Say that three nodes read t, t and t + 450 ms. Either two are slow or one is fast, and the leader cannot tell which.
+A time below t + 450 ms may begin a lifetime early, and one above t may end another early.
+
 | Option, judged on paper | Why not |
 | --- | --- |
 | The same margin for keys | With right clocks they must end to the millisecond. |

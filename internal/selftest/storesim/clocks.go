@@ -96,9 +96,11 @@ func swayClock(command string) func(Store, uint64) (string, error) {
 }
 
 // await sends a command, and gives its reply.
-func (c *caller) await(words ...string) (got string) {
+func (c *caller) await(words ...string) string { return c.awaitFor(time.Second, words...) }
+
+func (c *caller) awaitFor(limit time.Duration, words ...string) (got string) {
 	c.call(words, func(reply string, _ time.Duration) { got = reply })
-	c.Until(time.Second, func() bool { return got != "" })
+	c.Until(limit, func() bool { return got != "" })
 	return got
 }
 

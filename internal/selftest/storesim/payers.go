@@ -84,6 +84,77 @@ func (s Store) readStuckPayer(seed uint64) (string, error) {
 	return fmt.Sprintf("the slowest debit took %v, and the last read got %q\n", slowest.Round(ms), lastRead), err
 }
 
+// busyPayer is an account of group 0 that gets 1 from group 1 and pays 1 to group 2 every 2 ms, so that its debits overlap.
+type busyPayer struct {
+	*run
+	key     []string
+	slowest time.Duration // of those debits
+}
+
+// queueADebit starts such a payer, with one more debit to group 3. The balance covers that, but never beside those under way.
+// It returns once that debit's client has stopped waiting.
+func (s Store) queueADebit(seed uint64) (*busyPayer, error) {
+	r, err := s.startSteady(seed, deploy.NodeLayout, 4, 2*ms)
+	if err != nil {
+		return nil, err
+	}
+	r.Run(time.Second) // the level rises
+	p := &busyPayer{run: r, key: r.accounts()}
+	payer, funder := r.callLeader(0), r.callLeader(1)
+	payer.await("SET", p.key[0], "1000")
+	funder.await("SET", p.key[1], "1000000")
+	for _, n := range r.file.Group(2) {
+		r.SetSickness(n.Host, sim.Sickness{Delay: 20 * ms})
+	}
+	var pay func(id int)
+	pay = func(id int) {
+		funder.call(transfer(p.key[1], fmt.Sprint(id), p.key[0], "1"), func(string, time.Duration) {})
+		payer.call(transfer(p.key[0], fmt.Sprint(id), p.key[2], "1"), func(reply string, took time.Duration) {
+			if p.slowest = max(p.slowest, took); reply != "+OK" {
+				r.Err = cmp.Or(r.Err, fmt.Errorf("a covered debit got %q", reply))
+			}
+		})
+		r.After(2*ms, func() { pay(id + 1) })
+	}
+	pay(0)
+	r.Run(time.Second)
+	if reply := r.callLeader(0).awaitFor(2*time.Second, transfer(p.key[0], "queued", p.key[3], "1010")...); !strings.HasPrefix(reply, "-ERR outcome unknown") {
+		return nil, cmp.Or(r.Err, fmt.Errorf("the debit that was to stay queued got %q", reply))
+	}
+	return p, r.Err
+}
+
+// readQueuedPayer fails if a queued debit keeps its payer's reader from its turn.
+func (s Store) readQueuedPayer(seed uint64) (string, error) {
+	p, err := s.queueADebit(seed)
+	if err != nil {
+		return "", err
+	}
+	reply := p.callLeader(0).awaitFor(2*time.Second, "GET", p.key[0])
+	if err = p.Err; err == nil && !strings.HasPrefix(reply, "$") {
+		err = errors.New("the reader gets no turn")
+	}
+	return fmt.Sprintf("a read got %q\n", reply), err
+}
+
+// stickQueuedDebit funds a queued debit, whose payee's group is paused. From then on, covered debits must not wait for a reader.
+func (s Store) stickQueuedDebit(seed uint64) (string, error) {
+	p, err := s.queueADebit(seed)
+	if err != nil {
+		return "", err
+	}
+	p.pauseGroup(3, true)
+	p.Run(500 * ms) // it is tried again in vain
+	p.callLeader(1).await(transfer(p.key[1], "funds", p.key[0], "1010")...)
+	p.Run(500 * ms)
+	reply := p.callLeader(0).awaitFor(2*time.Second, "GET", p.key[0])
+	p.Run(time.Second)
+	if err = p.Err; err == nil && (p.slowest > 500*ms || !strings.Contains(reply, "TRYAGAIN")) {
+		err = errors.New("debits wait for a reader, or the payer is not locked")
+	}
+	return fmt.Sprintf("the slowest debit took %v, and a read got %q\n", p.slowest.Round(ms), reply), err
+}
+
 // trustOldDisks takes a bare majority of a payer's group back to disks of release 0.5.0's level, with a settle left over.
 // That must not confirm a new transfer, and transfers must go on once the other nodes are back.
 func (s Store) trustOldDisks(seed uint64) (string, error) {

@@ -18,7 +18,7 @@ func TestScenes(t *testing.T) {
 		"rest-when-busy", "deposed-leader", "lead-again", "slow-elections", "failovers", "unsure-majority",
 		"slow-writes", "slow-failover", "thin-link", "full-links",
 		"busy-trouble", "busy-kill", "busy-faults", "wrong-clocks", "slow-clocks",
-		"swaying-id", "stuck-payer", "old-disks", "full-memory", "appends",
+		"swaying-id", "stuck-payer", "queued-debit", "queued-stuck", "old-disks", "full-memory", "appends",
 		"slow-writes", "slow-failover", "thin-link", "short-absence", "full-links",
 		"delay", "loss", "slow-disk", "no-clients", "drain-two", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
