@@ -14,6 +14,7 @@ And its errors passed the 32 MiB that a client may leave unread, so the proxy st
 
 **Fix.** While a client is held up, within a command or by replies that it does not take, the record reaches back to before the start of its pipeline.
 A pipeline that has met a suspect, and goes on for 2 s or past the suspicion, is refused to its end, as [go-redis's long ones](a-long-pipeline-is-resent-through-the-proxy.md) are.
+A tester (a model) saw such a pipeline double whole on a busy machine, most likely since redis-py took over 15 s to pack it again. So the record also has the first writes of up to 64 of its long pipelines, by which [their resends are known](redis-py-resends-a-pipeline-at-its-timeout.md) for a minute: `TestALongPipelineOfRedisPyMayBeResentLateAfterAKillOfTheProxy`.
 
 | Other way | Why not |
 | --- | --- |

@@ -6,7 +6,7 @@
 
 **Cause.** That client has one timeout for writing a whole pipeline, and then sends it again, three times. Only [go-redis's pipelines](a-long-pipeline-is-resent-through-the-proxy.md) had a limit.
 
-**Fix.** The resend comes on a new connection. If redis-py's first write on one equals the first of a long pipeline that is under way, or was cut in the last 15 s, its writes get `outcome unknown` until it falls silent.
+**Fix.** The resend comes on a new connection. If redis-py's first write on one equals the first of a long pipeline that is under way, or was cut in the last minute, its writes get `outcome unknown` until it falls silent.
 The tester's script then gave no surplus, with timeouts of 2 s and of 1 s. Without a timeout, 400,000 increments ran as before.
 
 | Other way | Why not |

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -9,12 +10,13 @@ import (
 // But the library then sends all of it again, on a new connection, and may leave the old one open meanwhile.
 // So a connection whose first write is that of such a pipeline is taken for its resend.
 
+// repacksWithin is how soon it resends a long pipeline that was cut. It first reads the replies that it has, and encodes it again.
+const repacksWithin = time.Minute
+
 // attempt is a client's part in that.
 type attempt struct {
 	resendsAnew bool // its library is such a one
 	openedAt    time.Duration
-	isOverdue   bool          // it is in the proxy's list of that name
-	leftAt      time.Duration // when it hung up with its pipeline unfinished, or 0
 }
 
 // isUnfinished reports whether the client is in a long pipeline with a write, which a timeout of its own may end.
@@ -25,34 +27,38 @@ func (c *client) isUnfinished(now time.Duration) bool {
 
 // hangUp notes that the client sends no more.
 func (c *client) hangUp() {
-	if now := c.proxy.net.Now(); c.leftAt == 0 && c.isUnfinished(now) {
-		c.leftAt = now
+	if c.isUnfinished(c.proxy.net.Now()) {
+		c.proxy.noteCut(c.firstWrite)
 	}
 }
 
-// listOverdue keeps the clients whose pipelines may be resent, also some that have gone.
+// noteCut expects the resend of the pipeline with this first write.
+func (p *proxy) noteCut(firstWrite uint32) {
+	if p.cutUntil == nil {
+		p.cutUntil = map[uint32]time.Duration{}
+	}
+	p.cutUntil[firstWrite] = p.net.Now() + repacksWithin
+}
+
+// listOverdue finds the pipelines that may be resent, and records their first writes for the next proxy.
 func (p *proxy) listOverdue(now time.Duration) {
-	mayResend := func(c *client) bool {
-		if c.leftAt != 0 {
-			return now < c.leftAt+resendsWithin
-		}
-		return c.isUnfinished(now)
-	}
-	p.overdue = slices.DeleteFunc(p.overdue, func(c *client) bool {
-		c.isOverdue = mayResend(c)
-		return !c.isOverdue
-	})
+	maps.DeleteFunc(p.cutUntil, func(_ uint32, until time.Duration) bool { return now >= until })
+	p.overdue = nil
+	var firstWrites []uint32
 	for _, c := range p.clients {
-		if !c.isOverdue && mayResend(c) {
-			c.isOverdue = true
+		if c.isUnfinished(now) {
 			p.overdue = append(p.overdue, c)
+			firstWrites = append(firstWrites, c.firstWrite)
 		}
 	}
+	recorded := p.recent.firstWrites[:]
+	clear(recorded[copy(recorded, slices.AppendSeq(firstWrites, maps.Keys(p.cutUntil))):])
 }
 
 // repeatsOverdue reports whether the first write of the client's connection may begin a resend.
 func (c *client) repeatsOverdue() bool {
-	return c.resendsAnew && slices.ContainsFunc(c.proxy.overdue, func(other *client) bool {
-		return other.firstWrite == c.firstWrite && c.openedAt >= other.beganAt+c.proxy.Timeout/2
-	})
+	p := c.proxy
+	return c.resendsAnew && (p.cutUntil[c.firstWrite] != 0 || slices.ContainsFunc(p.overdue, func(other *client) bool {
+		return other.firstWrite == c.firstWrite && c.openedAt >= other.beganAt+p.Timeout/2
+	}))
 }

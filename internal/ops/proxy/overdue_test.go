@@ -57,6 +57,19 @@ func TestOtherWritesRunBesideALongPipelineOfRedisPy(t *testing.T) {
 	w.expect(w.connect(pyName+"add b 1,\n"), "+OK", "+OK")
 
 	w.slowPipeline().sever()
-	w.pass(resendsWithin + tickEvery)
+	w.pass(repacksWithin + tickEvery)
 	w.expect(w.connect(pyName+"add b 1,\n"), "+OK", "+OK")
+}
+
+func TestALongPipelineOfRedisPyMayBeResentLateAfterAKillOfTheProxy(t *testing.T) {
+	w := newWorld(t, "")
+	w.slowPipeline()
+	ran := strings.Count(w.stores[0].values["b"], ",")
+	w = w.successor().successor()
+	w.pass(repacksWithin - time.Second)
+	c := w.connect(pyName + "add b 1,\nadd b 2,\n")
+	w.pass(2 * stopQuiet)
+	if w.expectOnce(ran); strings.Count(string(c.out), "-ERR outcome unknown") != 2 {
+		t.Errorf("the resend got %q", c.out)
+	}
 }

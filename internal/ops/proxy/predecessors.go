@@ -64,12 +64,12 @@ func (p *proxy) watchPredecessors(now time.Duration) {
 		case old.isRemoved():
 			hasEnded = true
 		case hasEnded:
-			p.inherit(old.recentWrites, old.oldest(p.reach()))
+			p.succeed(old.recentWrites)
 		case old.ticks != old.seenTicks:
 			old.seenTicks, old.seenAt, old.isStalled = old.ticks, now, false
 		case !old.isStalled && now >= old.seenAt+tickEvery+p.Timeout:
 			old.isStalled = true
-			p.inherit(old.recentWrites, old.oldest(p.reach()))
+			p.succeed(old.recentWrites)
 		}
 		if hasEnded {
 			if err := old.close(false); err != nil {
@@ -78,6 +78,16 @@ func (p *proxy) watchPredecessors(now time.Duration) {
 		}
 		return hasEnded
 	})
+}
+
+// succeed expects the resends of the clients of a proxy that was interrupted.
+func (p *proxy) succeed(record *recentWrites) {
+	p.inherit(record, record.oldest(p.reach()))
+	for _, hash := range record.firstWrites {
+		if hash != 0 {
+			p.noteCut(hash)
+		}
+	}
 }
 
 // inherit makes suspects of another record's writes from some second on.

@@ -43,7 +43,9 @@ type contents struct {
 	from  uint32 // the second from which the time that writes are kept counts back: now, or the start of a long pipeline
 	now   uint32 // that of the last tick
 	ticks uint32
-	cells [buckets * ways]cell
+	// firstWrites has the hashes with which some long pipelines began, or 0; see listOverdue.
+	firstWrites [64]uint32
+	cells       [buckets * ways]cell
 }
 
 // openRecent maps the file, which it creates if need be.

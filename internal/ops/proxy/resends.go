@@ -25,6 +25,7 @@ const errStalled = errNotRun + "the proxy has stood still, and its client may ha
 type suspicion struct {
 	recent       *recentWrites
 	predecessors []*predecessor
+	cutUntil     map[uint32]time.Duration // by the first write of a pipeline that was cut, how long its resend is expected
 	overdue      []*client
 	suspectUntil time.Duration // 0 if no write is suspect
 	// The proxy last stood still between these times.
