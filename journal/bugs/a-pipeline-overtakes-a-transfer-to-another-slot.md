@@ -6,4 +6,5 @@
 - **Fix.** A locking command leaves marks on its keys, which its connection's later requests wait for. Such a wait halts the connection, so pipelines on hot accounts are slower.
 - **Test.** `TestAMistakeWhereTwoFeaturesMeetFailsACheck` plants it, and `NobodyOvertakes` fails.
 - **What is left.** Another client can see two credits to one payee in the other order, if the first was queued.
-- **Across groups** there is no order, as in 0.5.0 and as the proxy's page says. Two new sentences of the manual had left that out, and a second tester (a model) got `NOFUNDS` through the proxy 100 times of 100. They now say so. Holding such commands in the proxy was not built: they would wait out their timeout in a deep pipeline, and hold up all callers that share a connection.
+- **Across groups,** a second tester (a model) still got that `NOFUNDS` through the proxy, 100 times of 100. The proxy now holds a command behind its client's open transfer to that slot, and a transfer behind the open commands for its payee: `TestAPipelineKeepsItsOrderForAPayeeInAnotherGroup`.
+  Later commands of the connection wait too, so one that a stalled group holds fails at half its time: `TestATransferOfAStalledGroupFailsOnlyTheCommandsForItsPayee`. A chain of transfers now goes one at a time, and what does not fit in `--timeout` gets an error. A direct pipeline has no order across groups.

@@ -41,6 +41,7 @@ type client struct {
 	pipeline
 	span
 	attempt
+	slotsInUse
 	proxy  *proxy
 	stream netio.Conn
 	heard  time.Duration
@@ -211,8 +212,7 @@ func (c *client) finish(q *request, reply []byte) {
 	q.isDone = true
 	c.pending -= int(q.size)
 	if q.lane != nil {
-		c.inLanes--
-		c.cost -= int(q.cost)
+		c.countInLanes(q, -1)
 		if q.effect != reads {
 			c.needsUntil = c.proxy.tickedAt + longestPipeline
 		}
@@ -274,7 +274,7 @@ func (c *client) forward(q *request) (left bool) {
 		cost = max(cost, int(q.size)+int(p.large[q.slot])*largeSize)
 	}
 	switch weight := c.weigh(q); {
-	case c.isBehind(), p.followsLooseWrite(q), c.awaitsOwnLooseWrite(q):
+	case c.isBehind(), p.followsLooseWrite(q), c.awaitsOwnLooseWrite(q), c.awaitsOtherGroup(q):
 		return false
 	case c.inLanes == 0:
 		c.weight = weight
@@ -283,8 +283,7 @@ func (c *client) forward(q *request) (left bool) {
 		return false
 	}
 	q.cost, q.deadline = int32(cost), c.deadlineOf(q)
-	c.cost += cost
-	c.inLanes++
+	c.countInLanes(q, 1)
 	c.laneFor(q).take(q)
 	return true
 }
@@ -332,6 +331,7 @@ func (p *proxy) tickClients() {
 			}
 			c.owed[0].expire()
 		}
+		c.failHeld(now)
 		clogs := p.isClogged && c.Need > largeSize && !c.isPaused && now > c.heard+stallTimeout
 		if !c.isKnown && now > c.heard+loginTimeout || clogs || p.isStopping && c.mayBeLetGo() {
 			c.isEnding = true

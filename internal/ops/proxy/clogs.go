@@ -42,8 +42,7 @@ func (l *lane) unclog() {
 			break
 		} else if q.client == c && !q.isDone {
 			q.lane = nil
-			c.inLanes--
-			c.cost -= int(q.cost)
+			c.countInLanes(q, -1)
 		}
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(q *request) bool { return q.lane == nil })

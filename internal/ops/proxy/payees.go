@@ -1,0 +1,56 @@
+package proxy
+
+import (
+	"slices"
+	"time"
+)
+
+// A group keeps the order of a client's commands for a transfer's payee only if it has both. So across groups the proxy holds
+// a command for the payee behind the transfer, and a transfer behind the commands for its payee. Two credits may pass each other.
+
+// slotsInUse counts a client's requests in lanes, while those are apart. A transfer waits for all lighter ones anyway.
+type slotsInUse struct {
+	byOwnSlot, byFarSlot map[uint16]int
+}
+
+// farSlots gives those of a request's other slots that are in other groups.
+func (p *proxy) farSlots(q *request) []uint16 {
+	return slices.DeleteFunc(slices.Clone(q.otherSlots), func(slot uint16) bool { return p.bySlot[slot] == p.bySlot[q.slot] })
+}
+
+// countInLanes adds a request to those in lanes, or with -1 takes it off.
+func (c *client) countInLanes(q *request, change int) {
+	c.inLanes += change
+	c.cost += change * int(q.cost)
+	if c.weight != apart {
+		return
+	} else if c.byOwnSlot == nil {
+		c.slotsInUse = slotsInUse{map[uint16]int{}, map[uint16]int{}}
+	}
+	add := func(counts map[uint16]int, slot uint16) {
+		if counts[slot] += change; counts[slot] == 0 {
+			delete(counts, slot)
+		}
+	}
+	add(c.byOwnSlot, q.slot)
+	for _, slot := range q.farSlots {
+		add(c.byFarSlot, slot)
+	}
+}
+
+// awaitsOtherGroup reports whether a request must wait for an earlier one of the client, which another group has.
+func (c *client) awaitsOtherGroup(q *request) bool {
+	return c.byFarSlot[q.slot] > 0 || slices.ContainsFunc(q.farSlots, func(slot uint16) bool { return c.byOwnSlot[slot] > 0 })
+}
+
+// failHeld gives up on requests that a stalled group has held for half their time, so that those behind them have the rest.
+func (c *client) failHeld(now time.Duration) {
+	for c.forwarded < len(c.owed) {
+		first, q := c.owed[0], c.owed[c.forwarded]
+		if q.isDone || q.lane != nil || !c.awaitsOtherGroup(q) || first.lane == nil || !first.lane.isStalled() ||
+			now < c.deadlineOf(q)-c.proxy.Timeout/2 {
+			return
+		}
+		q.expire()
+	}
+}
