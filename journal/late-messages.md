@@ -36,20 +36,20 @@ At first a misled client could send any constant, and give no reply. That [passe
 | --- | --- |
 | End the suspicion where the branches join | Not built. It needs the other branch's assignments in the shadows, which are wrong once the client waits again. |
 | Take each write at a message's key for a drop | Not built. It passes a client that files a late answer and then confirms. |
-| **Follow the client from the misleading guard on, with the shadows and no further message** | It may send and reply whatever it could on those ways, as after a timeout. |
+| Follow the client from the misleading guard on, with the shadows and no further message, and allow what it could do there | Built and taken out. It [passed a wrong client](bugs/a-late-refusal-passes-as-a-timeout.md), and [took exponential time](bugs/ifs-in-a-client-explode-the-check.md). |
+| Take sums, ranges and searches of kept messages for drops | Built and taken out. It [passed wrong clients](bugs/a-search-of-kept-messages-excuses-a-late-one.md). |
+| **No reply, and no send but an acknowledgement or a retry** | It finds the wrong client, and still refuses the right ones. A false pass is the greater harm. |
 
-The ways are followed for 64 steps, and end at a `with` that chooses. What lies beyond counts as impossible, so the bounds can only refuse.
-This does not replace the judgement of a drop, since a client may reply otherwise after a drop than after a timeout.
-
-The fixer wrote 68 right clients and 35 wrong ones, most of them aimed at these bugs, and amended the rules until all came out right. So the last row is no independent measure.
+The fixer wrote 68 right clients and 35 wrong ones, most of them aimed at these bugs, and amended the rules until all came out right. That was no independent measure: a reviewer's wrong clients passed.
 
 | | Right ones passed | Wrong ones found |
 | --- | --- | --- |
 | Release 0.5.0 | 68 | 0 |
 | The first shadows | 36 | 25 |
-| With these rules | 68 | 35 |
+| With the two rules that were taken out | 68 | 35 |
+| Without them | 36 | 35 |
 
-A model of two numbered clients has 110,889 states with and without them, and took 0.9 s and 0.8 s, in one run each.
+Of 230 clients that were put together at random, the first shadows refuse 134. Today's rules refuse those, and 15 more.
 
 ## Wrong guesses
 
@@ -65,6 +65,6 @@ Only a design with `[client]` and a `reply` pays. TLC cannot ask whether an expr
 ## Left
 
 - A request with the last one's choices counts as its retry.
-- A client that drops a message by another test, such as `m.id \div id = 1`, is refused if it then does what no timeout leads to. It may wait again, or write `m.id = id`.
-- A drop is judged by the comparison, and not by the branch. A client that confirms just because the number is a lower one passes, if its reply has nothing of the message.
-- In a set that only grows, only a `with` or a `CHOOSE` is judged after an answered request, and no `CHOOSE` inside a quantifier or a set's constructor. An `\E` is taken to ask for a fact.
+- A client that drops a message by another test, such as `m.id \div id = 1`, [is refused](bugs/numbered-clients-are-refused-as-late.md) unless it waits again. So is one that [acknowledges what it drains](bugs/a-draining-client-that-acknowledges-is-refused.md).
+- A drop is judged by the comparison, and not by the branch. So [a client that confirms after one](bugs/a-client-that-confirms-after-a-drop-passes.md) passes, if its reply has nothing of the message.
+- In a set that only grows, only a `with` or a `CHOOSE` is judged after an answered request, and none inside a recursive operator. [An `\E`](bugs/a-search-of-a-growing-set-finds-a-used-answer.md) is taken to ask for a fact.

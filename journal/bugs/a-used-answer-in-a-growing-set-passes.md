@@ -6,9 +6,9 @@
 
 **Cause.** In such a set, a request may rely on what an answered one has been told, as a client of a consensus does. That was judged only at a `with`, where a fresh message can be tried in the old one's place.
 
-**Fix.** A `CHOOSE` is judged as a `with` is, also inside an operator: if it picks a used message, and a fresh one meets its condition, that one is its shadow.
+**Fix.** A `CHOOSE` is judged as a `with` is, also inside an operator, a quantifier or a set's constructor: if it picks a used message, and a fresh one meets its condition, that one is its shadow.
 The condition sees the whole set, so a client may still pick the highest of all answers.
 
-**Test.** The cases "it picks a used one again" and "it branches on a used one" of `TestAClientMayDropALateMessageButNotUseIt`, and `TestARequestMayRelyOnAnOldMessageOfASetThatOnlyGrows`.
+**Test.** The cases that begin with "it picks a used one", and "it branches on a used one" of `TestAClientMayDropALateMessageButNotUseIt`, and `TestARequestMayRelyOnAnOldMessageOfASetThatOnlyGrows`.
 
-**Not chosen.** To take every such message for late, which would refuse that client of a consensus.
+**Not chosen.** To take every such message for late, which would refuse that client of a consensus. So [a search by `\E`](a-search-of-a-growing-set-finds-a-used-answer.md) still passes.

@@ -76,36 +76,25 @@ Stepped(note, self, causes, own, facts, before, after) ==
         open == next.open + Cardinality(DOMAIN sent) + Cardinality({item \in DOMAIN sent : sent[item] > 1})
     IN [next EXCEPT !.open = IF open > 2 THEN 2 ELSE open, !.took = FALSE, !.varies = FALSE]
 
-(* A twin of a client is at a label, has values for its variables, and has   *)
-(* done some deeds: it has reached labels, sent messages and replied.        *)
-Reaching(label) == <<"label", label>>
-Sending(name, added) == <<"send", name, added>>
-Reply(result) == <<"reply", result>>
-Twin(label, values) == [at |-> label, values |-> values, deeds |-> {}]
-Doing(twin, deed) == [twin EXCEPT !.deeds = @ \cup {deed}]
-DeedsSoFar(twins) == UNION {twin.deeds \cup {Reaching(twin.at)} : twin \in twins}
-
 (* What late messages have done to the present request:                      *)
 (*   shadow    the values that variables would have without them, by name    *)
 (*   swayed    those of the variables that have nothing of their content     *)
 (*   misled    the client has come here because of one in the mailbox `box`, *)
 (*             which it has read at the label `from`                         *)
 (*   branched  and because of what that one says                             *)
-(*   anyway    the deeds that it could have done without that one            *)
 (*   passed    it has sent something because of one                          *)
 (*   prompted  it has sent something just because one was there              *)
 (*   way       the number of the statement by which it got its last message  *)
 (*   rejected  it has found the last one's number to be another's            *)
 Unaffected == [shadow |-> <<>>, swayed |-> {}, misled |-> FALSE, box |-> "", from |-> "", branched |-> FALSE,
-               anyway |-> {}, passed |-> FALSE, prompted |-> FALSE, way |-> 0, rejected |-> FALSE]
+               passed |-> FALSE, prompted |-> FALSE, way |-> 0, rejected |-> FALSE]
 Shadow(effect, name, real) == IF name \in DOMAIN effect.shadow THEN effect.shadow[name] ELSE real
 HoldsContent(effect, names) == \E name \in names : name \in DOMAIN effect.shadow /\ name \notin effect.swayed
 Forgetting(effect, names) ==
     [effect EXCEPT !.shadow = [name \in (DOMAIN @) \ names |-> @[name]], !.swayed = @ \ names]
 Keeping(effect, name, value, hasContent) ==
     [effect EXCEPT !.shadow = (name :> value) @@ @, !.swayed = IF hasContent THEN @ \ {name} ELSE @ \cup {name}]
-Misled(effect, anyway) == [effect EXCEPT !.misled = TRUE, !.anyway = anyway]
-Recovered(effect) == [effect EXCEPT !.misled = FALSE, !.branched = FALSE, !.anyway = {}]
+Recovered(effect) == [effect EXCEPT !.misled = FALSE, !.branched = FALSE]
 Rejecting(effect) == [Recovered(Forgetting(effect, effect.swayed)) EXCEPT !.passed = FALSE, !.prompted = FALSE, !.rejected = TRUE]
 Meeting(effect, box) == [effect EXCEPT !.box = box, !.rejected = FALSE]
 
@@ -117,6 +106,6 @@ Reading(effect, way) == [effect EXCEPT !.passed = @ \/ (effect.prompted /\ way #
 (* Another read of the mailbox is a fresh start, unless only what the late   *)
 (* message says has led the client to that read.                             *)
 Looking(effect, box, label) ==
-    IF ~effect.misled \/ (effect.box = box /\ (~effect.branched \/ label = effect.from \/ Reaching(label) \in effect.anyway))
-    THEN [Recovered(effect) EXCEPT !.box = box, !.from = label] ELSE effect
+    IF ~effect.misled \/ (effect.box = box /\ (~effect.branched \/ label = effect.from))
+    THEN [Recovered(effect) EXCEPT !.from = label] ELSE effect
 =============================================================================

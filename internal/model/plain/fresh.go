@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"instep/internal/front/ir"
+	"instep/internal/front/value"
 )
 
 // This file gives a shadow to a message that a client picks from a set that only grows.
@@ -65,19 +66,43 @@ func (h shadows) freshly(c closure, shadow func(*ir.Expr) *ir.Expr) *ir.Expr {
 	case c.Op == ir.OpChoose && c.Binders[0].Set != nil:
 		h.drawn = append(h.drawn, growing...)
 		h.drawing = true
-		s := h.lateScript().with("chosen", c.standalone()).with("shadow", shadow(c.standalone()))
+		s := h.lateScript().with("chosen", c.standalone()).with("shadow", h.inParts(c, shadow))
 		fresh := h.inBoxes(closure{c.Binders[0].Set, c.env}.standalone())
 		fitting := closure{&ir.Expr{Op: ir.OpFilter, Binders: c.Binders, Args: c.Args}, c.env}.standalone()
 		s.with("fresh", fresh).with("others", orNone(operation(ir.OpIntersect, fresh, fitting)))
+		s.with("isUnseen", literal(value.Bool(h.picksUnseen(c))))
 		return s.expr(`IF ~notes[self].settled THEN CHOOSE m \in {shadow} : chosen \in fresh
-			ELSE IF others = {} \/ chosen \in others THEN chosen ELSE CHOOSE m \in others : TRUE`)
-	case len(c.Binders) > 0 || c.Bound != nil || c.Def != nil:
+			ELSE IF isUnseen /\ chosen \in others THEN chosen
+			ELSE IF <<shadow>> # <<chosen>> \/ others = {} \/ chosen \in others THEN shadow ELSE CHOOSE m \in others : TRUE`)
+	case c.Bound != nil || c.Def != nil:
 		return shadow(c.standalone())
 	}
+	return h.inParts(c, shadow)
+}
+
+// inParts is c with freshly applied to its operands and to the sets that it ranges over.
+func (h shadows) inParts(c closure, shadow func(*ir.Expr) *ir.Expr) *ir.Expr {
 	parts := new(*c.Expr)
-	parts.Args = nil
+	parts.Args, parts.Binders = nil, slices.Clone(c.Binders)
+	for i, binder := range c.Binders {
+		if binder.Set != nil {
+			parts.Binders[i].Set = h.freshly(closure{binder.Set, c.env}, shadow)
+		}
+	}
 	for i := range c.Args {
 		parts.Args = append(parts.Args, h.freshly(c.arg(i), shadow))
 	}
 	return parts
+}
+
+// picksUnseen reports whether a CHOOSE takes any member of `box \ seen`. The shadow of seen may have a fresh message
+// already, in the place of a used one, so a fresh pick has to stand for itself.
+func (h shadows) picksUnseen(c closure) bool {
+	set := closure{c.Binders[0].Set, c.env}.follow()
+	return set.Op == ir.OpMinus && c.arg(0).follow().Op == ir.OpBool && !slices.ContainsFunc(h.written, func(read *ir.Expr) bool { return set.arg(0).mentions(read.Var) })
+}
+
+// orNone is a set, or the empty one if that has no value.
+func orNone(set *ir.Expr) *ir.Expr {
+	return operation(ir.OpIf, operation(ir.OpDefined, set), set, literal(value.EmptySet))
 }

@@ -64,8 +64,9 @@ func checkDoubling(t *testing.T, kind, server, wait string) string {
 	return checked(t, open(t, dir, settings)).String()
 }
 
+func orGiveUp(taking string) string { return "either { " + taking + " } or { skip }" }
+
 func TestAClientMayDropALateMessageButNotUseIt(t *testing.T) {
-	orGiveUp := func(taking string) string { return "either { " + taking + " } or { skip }" }
 	const (
 		peek = "await answers # <<>>; "
 		pop  = "; pop: answers := Tail(answers)"
@@ -85,15 +86,6 @@ func TestAClientMayDropALateMessageButNotUseIt(t *testing.T) {
 		"it draws its own from a set":     {"set", orGiveUp(`with (x \in {y \in answers : y.id = id}) { got := x.v; answers := answers \ {x} }`), isOK},
 		"it draws any, and looks":         {"set", orGiveUp(`with (x \in answers) { answers := answers \ {x}; if (x.id = id) { got := x.v } }`), isOK},
 		"its own is in a growing set":     {"set", orGiveUp(`with (x \in answers) { await x.id = id; got := x.v }`), isOK},
-		"it tidies up after a drop":       {"", orGiveUp("TAKE; if (m.id = id) { got := m.v } else { got := -2 }; tidy: if (m.v > 0) { m := [id |-> 0, v |-> 0] }"), isOK},
-		"it tidies up, and gives up":      {"", orGiveUp("TAKE; if (m.id = id) { got := m.v }; tidy: if (m.v > 0) { m := [id |-> 0, v |-> 0] }"), isOK},
-		"it compares with the last":       {"", orGiveUp("TAKE; if (m.id > id - 1) { got := m.v } else { got := -2 }"), isOK},
-		"it drops a range":                {"", orGiveUp(`TAKE; if (m.id \in 1..id-1) { got := -2 } else { got := m.v }`), isOK},
-		"it subtracts":                    {"", orGiveUp("TAKE; if (m.id - id = 0) { got := m.v } else { got := -2 }"), isOK},
-		"any drop may end as a timeout":   {"", orGiveUp(`TAKE; if (m.id \div id = 1) { got := m.v }`), isOK},
-		"any drop may lead to a retry":    {"", orGiveUp(`TAKE; if (m.id \div id = 1) { got := m.v }`) + `; retry: if (got = -1 /\ left > 1) { left := 1; goto send }`, isOK},
-		"it files by number":              {"", "either { TAKE; filed[m.id] := m.v } or { goto done }; use: got := filed[id]", isOK},
-		"it searches what it has kept":    {"", `either { TAKE; heap := heap \cup {m} } or { goto done }; use: got := IF \E x \in heap : x.id = id THEN 1 ELSE 0`, isOK},
 		"it picks its own":                {"set", `await \E x \in answers : x.id = id; got := Any({x \in answers : x.id = id}).v`, isOK},
 		"it picks each, and looks":        {"set", orGiveUp(`await answers # heap; m := Any(answers \ heap); heap := heap \cup {m}; if (m.id = id) { got := m.v } else { goto wait }`), isOK},
 		"it picks the highest ever":       {"set", `await \E x \in answers : x.id = id; got := Any({x \in answers : x.id = id}).v + (CHOOSE x \in answers : \A y \in answers : y.v <= x.v).v`, isOK},
@@ -105,22 +97,29 @@ func TestAClientMayDropALateMessageButNotUseIt(t *testing.T) {
 		"one answer is like a timeout":    {"", "either { TAKE; got := m.v } or { got := 2 }", isLate},
 		"it branches to another read": {"set", `either { with (x \in answers) { answers := answers \ {x}; if (x.v = 2) { goto one } else { goto two } } } or { goto done };
 			one: with (x \in answers) { await x.id = id; got := 1; goto done }; two: with (x \in answers) { await x.id = id; got := 0 }`, isLate},
-		"it picks a used one again":         {"set", `await answers # {}; got := (CHOOSE x \in answers : TRUE).v`, isLate},
-		"it branches on a used one":         {"set", `await answers # {}; if (Any(answers).v = 2) { got := 1 } else { got := 0 }`, isLate},
-		"it uses any":                       {"", orGiveUp("TAKE; got := m.v"), isLate},
-		"it takes any for a confirmation":   {"", orGiveUp(peek + "got := 1" + pop), isLate},
-		"it branches on the content":        {"", orGiveUp("TAKE; look: if (m.v > n) { got := 1 } else { got := 0 }"), isLate},
-		"it uses what it has dropped":       {"", orGiveUp("TAKE; look: if (m.id # id) { left := 0 }; use: got := m.v"), isLate},
-		"it branches on what it dropped":    {"", orGiveUp("TAKE; look: if (m.id # id) { left := 0 }; use: if (m.v = 2) { got := 1 }"), isLate},
-		"it compares the wrong way":         {"", orGiveUp("TAKE; if (m.id <= id) { got := m.v }"), isLate},
-		"its numbers repeat":                {"", orGiveUp("TAKE; if (m.id % 2 = id % 2) { got := 1 }"), isLate},
-		"it adds up before it looks":        {"", "either { TAKE; got := got + m.v; look: if (m.id # id) { goto wait } } or { skip }", isLate},
-		"it counts any towards two":         {"", "while (left > 0) { either { " + peek + "left := left - 1; answers := Tail(answers) } or { goto done } }; all: got := 1", isLate},
-		"it draws any from a set":           {"set", orGiveUp(`with (x \in answers) { got := x.v; answers := answers \ {x} }`), isLate},
-		"it draws any from a bag":           {"bag", orGiveUp(`with (x \in DOMAIN answers) { got := x.v; answers := IF answers[x] > 1 THEN [answers EXCEPT ![x] = @ - 1] ELSE [y \in DOMAIN answers \ {x} |-> answers[y]] }`), isLate},
-		"it draws any from a growing set":   {"set", orGiveUp(`with (x \in answers \ heap) { got := x.v; heap := heap \cup {x} }`), isLate},
-		"it draws a used one again":         {"set", `with (x \in answers) { got := x.v }`, isLate},
-		"it empties the box before it asks": {"", orGiveUp("TAKE; got := m.v") + "; flush: answers := <<>>", isLate},
+		"it picks a used one again":           {"set", `await answers # {}; got := (CHOOSE x \in answers : TRUE).v`, isLate},
+		"it branches on a used one":           {"set", `await answers # {}; if (Any(answers).v = 2) { got := 1 } else { got := 0 }`, isLate},
+		"it picks a used one in a quantifier": {"set", `await answers # {}; got := IF \E k \in {2} : Any(answers).v = k THEN 1 ELSE 0`, isLate},
+		"it picks a used one in a set":        {"set", `await answers # {}; got := Any({Any(answers).v + k : k \in 1..2})`, isLate},
+		"it picks a used one in a CHOOSE":     {"set", `await answers # {}; got := CHOOSE k \in 1..4 : k = Any(answers).v`, isLate},
+		"it confirms by a range":              {"", orGiveUp(`TAKE; if (m.id \in 1..id-1) { got := 1 }`), isLate},
+		"any refusal ends as a timeout":       {"", orGiveUp("TAKE; if (m.v = 2) { got := -1 } else if (m.id = id) { got := m.v } else { goto wait }"), isLate},
+		"it confirms if it finds no veto":     {"", `either { TAKE; heap := heap \cup {m} } or { goto done }; use: if (\E x \in heap : x.id = id /\ x.v = 2) { got := 0 } else { got := 1 }`, isLate},
+		"it confirms if none is filed":        {"", "either { TAKE; filed[m.id] := m.v } or { goto done }; use: if (filed[id] = 2) { got := 0 } else { got := 1 }", isLate},
+		"it uses any":                         {"", orGiveUp("TAKE; got := m.v"), isLate},
+		"it takes any for a confirmation":     {"", orGiveUp(peek + "got := 1" + pop), isLate},
+		"it branches on the content":          {"", orGiveUp("TAKE; look: if (m.v > n) { got := 1 } else { got := 0 }"), isLate},
+		"it uses what it has dropped":         {"", orGiveUp("TAKE; look: if (m.id # id) { left := 0 }; use: got := m.v"), isLate},
+		"it branches on what it dropped":      {"", orGiveUp("TAKE; look: if (m.id # id) { left := 0 }; use: if (m.v = 2) { got := 1 }"), isLate},
+		"it compares the wrong way":           {"", orGiveUp("TAKE; if (m.id <= id) { got := m.v }"), isLate},
+		"its numbers repeat":                  {"", orGiveUp("TAKE; if (m.id % 2 = id % 2) { got := 1 }"), isLate},
+		"it adds up before it looks":          {"", "either { TAKE; got := got + m.v; look: if (m.id # id) { goto wait } } or { skip }", isLate},
+		"it counts any towards two":           {"", "while (left > 0) { either { " + peek + "left := left - 1; answers := Tail(answers) } or { goto done } }; all: got := 1", isLate},
+		"it draws any from a set":             {"set", orGiveUp(`with (x \in answers) { got := x.v; answers := answers \ {x} }`), isLate},
+		"it draws any from a bag":             {"bag", orGiveUp(`with (x \in DOMAIN answers) { got := x.v; answers := IF answers[x] > 1 THEN [answers EXCEPT ![x] = @ - 1] ELSE [y \in DOMAIN answers \ {x} |-> answers[y]] }`), isLate},
+		"it draws any from a growing set":     {"set", orGiveUp(`with (x \in answers \ heap) { got := x.v; heap := heap \cup {x} }`), isLate},
+		"it draws a used one again":           {"set", `with (x \in answers) { got := x.v }`, isLate},
+		"it empties the box before it asks":   {"", orGiveUp("TAKE; got := m.v") + "; flush: answers := <<>>", isLate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -129,17 +128,26 @@ func TestAClientMayDropALateMessageButNotUseIt(t *testing.T) {
 	}
 }
 
+// Work that doubled with each if would never end.
+func TestAStepOfAClientMayHaveManyIfs(t *testing.T) {
+	ifs := strings.Repeat("if (got = 2) { assert n = 1 }; ", 40)
+	expect(t, isOK, checkDoubling(t, "sequence", "", orGiveUp("TAKE; if (m.id # id) { goto wait } else { got := m.v }")+"; tidy: "+ifs+"skip"))
+}
+
+// withSink has a second server, and tell sends that a constant.
+const (
+	withSink = `process (Server = 1) { serve: while (TRUE) { ANSWER } } process (Sink = 2) { sink: while (TRUE) { await ticks # <<>>; ticks := Tail(ticks) } }`
+	tell     = "ticks := Append(ticks, 0)"
+)
+
 func TestALateMessageMayPromptOnlyAnAcknowledgement(t *testing.T) {
-	const (
-		servers = `process (Server = 1) { serve: while (TRUE) { ANSWER } } process (Sink = 2) { sink: while (TRUE) { await ticks # <<>>; ticks := Tail(ticks) } }`
-		tell    = "ticks := Append(ticks, 0)"
-	)
 	for wait, want := range map[string]string{
 		"either { TAKE; " + tell + "; if (behind > 0) { behind := behind - 1; goto wait } else { got := m.v } } or { behind := behind + 1 }": isOK,
 		"either { TAKE; " + tell + " } or { goto done }; next: either { TAKE; if (m.id = id) { got := 1 } } or { skip }":                     isLate,
+		"either { TAKE; if (m.v = 2) { got := -1 } else if (m.id = id) { got := 1 } else { goto wait } } or { " + tell + " }":                isLate,
 		"either { TAKE; if (m.v = 2) { " + tell + "; goto wait } } or { skip }":                                                              isLate,
 	} {
-		expect(t, want, checkDoubling(t, "sequence", servers, wait))
+		expect(t, want, checkDoubling(t, "sequence", withSink, wait))
 	}
 }
 

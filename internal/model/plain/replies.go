@@ -29,7 +29,6 @@ type audit struct {
 	drawn          []*mailbox           // the sets that only grow, and from which the client chooses messages
 	written        []*ir.Expr           // a read of each variable that has a shadow
 	reads          []*ir.Expr           // the guards and sets by which the client waits for a message
-	deeds          *ir.Def              // see defineDeeds
 }
 
 // auditClients adds the assertions about replies and rounds to the model. It lists the clients that are to be watched for late messages.

@@ -11,16 +11,13 @@ import (
 // This file asserts that a client's reply owes nothing to a late message. Each of the client's expressions gets a
 // *shadow*: its value had the late messages not been there. A reply must equal its shadow, and so must what is sent on.
 //
-// A guard that differs from its shadow *misleads* the client, which may then send and reply only what it could anyway
-// (see anyway.go). That lasts until it has looked at that mailbox again, or has *rejected* the message
-// (see rejection.go).
+// A guard that differs from its shadow *misleads* the client, which must not reply until it has looked at that
+// mailbox again, or has *rejected* the message (see rejection.go). Until then it may send only acknowledgements and retries.
 
 // shadows is the scope of a statement of a client's step.
 type shadows struct {
 	*audit
 	step    *ir.Step
-	after   []ir.Stmt              // what follows the statement in its step
-	others  *ir.Expr               // the deeds to which the other branches of the enclosing eithers lead
 	names   map[*ir.Bound]*ir.Expr // the shadow of each name that a `with` has bound
 	source  *env                   // and what it is made from
 	looked  []*mailbox             // by the step so far
@@ -37,9 +34,8 @@ func (a *audit) addShadows() {
 			}
 		})
 	}
-	a.defineDeeds()
 	for _, step := range a.process.Steps {
-		step.Body = shadows{audit: a, step: step, others: literal(value.EmptySet)}.block(step.Body)
+		step.Body = shadows{audit: a, step: step}.block(step.Body)
 	}
 }
 
@@ -64,22 +60,14 @@ func assignedBy(s *ir.Assign) func(*ir.Expr) bool {
 // block keeps the statements of body themselves, since mailboxes know them by their addresses.
 func (h shadows) block(body []ir.Stmt) (out []ir.Stmt) {
 	h.names = maps.Collect(maps.All(h.names))
-	after := h.after
 	for i, stmt := range body {
-		h.after = slices.Concat(body[i+1:], after)
 		s := h.lateScript()
 		s.when("notes[self].exposed", func(s *script) { h.before(s, stmt) })
 		if len(s.body[0].(*ir.If).Then) > 0 {
 			out = append(out, s.body...)
 		}
-		inner := h
-		if _, ok := stmt.(*ir.Either); ok {
-			s = h.lateScript().with("others", h.others).with("anyway", h.anyway(slices.Concat(body[i:], after)))
-			s.let("others", `IF notes[self].exposed /\ ~effects[self].misled THEN others \cup anyway ELSE {}`)
-			inner.others, out = s.expr("others"), append(out, s.body...)
-		}
 		for _, block := range ir.Blocks(stmt) {
-			*block = inner.block(*block)
+			*block = h.block(*block)
 		}
 		out = append(append(out, stmt), h.bind(stmt, body[i+1:])...)
 	}
@@ -99,12 +87,9 @@ func (h *shadows) before(s *script, stmt ir.Stmt) {
 			}
 		})
 	case *ir.Await:
-		h.guard(s, stmt.Cond, func(s *script) { h.mislead(s, stmt.Cond, h.others) })
+		h.guard(s, stmt.Cond, literal(value.False))
 	case *ir.If:
-		h.guard(s, stmt.Cond, func(s *script) {
-			h.mislead(s, stmt.Cond, operation(ir.OpUnion, h.others, h.anyway(slices.Concat([]ir.Stmt{stmt}, h.after))))
-			s.with("hasContent", h.hasContent(stmt.Cond)).when("hasContent", func(s *script) { s.assign("effects[self].branched", "TRUE") })
-		})
+		h.guard(s, stmt.Cond, h.hasContent(stmt.Cond))
 	case *ir.Choose:
 		h.look(s, stmt.Set)
 	case *ir.Assign:
@@ -131,7 +116,7 @@ func (h *shadows) bind(stmt ir.Stmt, rest []ir.Stmt) []ir.Stmt {
 	case *ir.Choose:
 		s.with("set", h.plainShadow(stmt.Set)).with("chosen", named(stmt.Name)).let("shadow", `CHOOSE m \in {chosen} : m \in set`)
 		s.with("differs", differs(named(stmt.Name), s.expr("shadow")))
-		s.when(`notes[self].exposed /\ differs`, func(s *script) { h.mislead(s, stmt.Set, h.others) })
+		s.when(`notes[self].exposed /\ differs`, func(s *script) { h.mislead(s, stmt.Set) })
 		h.preferFresh(s, stmt, rest)
 		h.source = h.source.bind(stmt.Name, closure{stmt.Set, h.source})
 	default:
@@ -164,11 +149,11 @@ func (h shadows) read(s *script, e *ir.Expr) {
 	s.with("way", number(slices.Index(h.reads, e)+1)).assign("effects[self]", "Reading(effects[self], way)")
 }
 
-func (h shadows) mislead(s *script, e, anyway *ir.Expr) {
+func (h shadows) mislead(s *script, e *ir.Expr) {
 	for _, b := range h.boxesIn(e) {
 		s.with("box", literal(value.String(b.v.Name))).assign("effects[self]", "Meeting(effects[self], box)")
 	}
-	s.with("anyway", anyway).when("~effects[self].misled", func(s *script) { s.assign("effects[self]", "Misled(effects[self], anyway)") })
+	s.assign("effects[self].misled", "TRUE")
 }
 
 func (h shadows) reject(s *script, e *ir.Expr) {
@@ -177,10 +162,14 @@ func (h shadows) reject(s *script, e *ir.Expr) {
 	}
 }
 
-func (h *shadows) guard(s *script, cond *ir.Expr, mislead func(*script)) {
+// guard follows a condition. branches says that the client's way depends on what a late message says, should it mislead.
+func (h *shadows) guard(s *script, cond, branches *ir.Expr) {
 	h.look(s, cond)
 	h.reject(s, cond)
-	s.with("differs", h.differs(cond)).when("differs", mislead)
+	s.with("differs", h.differs(cond)).with("branches", branches).when("differs", func(s *script) {
+		h.mislead(s, cond)
+		s.when("branches", func(s *script) { s.assign("effects[self].branched", "TRUE") })
+	})
 }
 
 // assignment makes the same change to the variable's shadow, unless only a late message has led to it.
@@ -217,21 +206,24 @@ func (h shadows) isTally(v *ir.Var) bool {
 	})
 }
 
+func (a *audit) isSend(s ir.Stmt) bool {
+	return slices.ContainsFunc(a.boxes, func(b *mailbox) bool { return b.isAddedTo([]ir.Stmt{s}) })
+}
+
 // send notes a message that is made of a late one, or that only a late one has led to. The client may acknowledge one that it rejects.
 func (h shadows) send(s *script, assign *ir.Assign) {
 	if assign.Edit == ir.EditSet { // its value has all that is in the box
 		h.ignored = assign.Var
 	}
 	s.with("differs", h.differs(operation(ir.OpTuple, ir.Operands(assign)...)))
-	s.with("isAnyway", holds(s.with("deed", h.sending(assign)).expr(`deed \in effects[self].anyway`)))
-	s.when(`~effects[self].rejected /\ (effects[self].misled \/ differs) /\ ~isAnyway`, func(s *script) {
+	s.when(`~effects[self].rejected /\ (effects[self].misled \/ differs)`, func(s *script) {
 		s.assign("effects[self]", "Passing(effects[self], differs)")
 	})
 }
 
 func (h shadows) reply(s *script, result *ir.Expr, at path) {
-	s.with("differs", h.differs(result)).with("isAnyway", holds(s.with("result", result).expr(`Reply(result) \in effects[self].anyway`)))
-	s.require(at.step.Pos, `owed[self] = ahead \/ ~(effects[self].passed \/ ((effects[self].misled \/ differs) /\ ~isAnyway))`, "client."+h.process.Name+".reply: "+at.reply.name+
+	s.with("differs", h.differs(result))
+	s.require(at.step.Pos, `owed[self] = ahead \/ ~(effects[self].misled \/ effects[self].passed \/ differs)`, "client."+h.process.Name+".reply: "+at.reply.name+
 		" is reached on a late message for an earlier request, so a client would get that one's reply; number the requests, and drop a message with another number")
 	s.assign("effects[self]", "Unaffected")
 	s.assign("notes[self].exposed", "FALSE")
