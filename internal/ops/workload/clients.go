@@ -46,7 +46,7 @@ type Options struct {
 	// Sparing is for a history that is judged as a whole, whose search grows with its unknown outcomes. After each
 	// doubtsOfClient of those in a group, one more of its clients retires, and after the first nobody pipelines.
 	Sparing bool
-	// Pairs makes the first group's clients send each write after each write, as the run ends.
+	// Pairs makes the first group's clients send each write after each write, as the run ends. All clients then send sequels too.
 	Pairs bool
 	// Lengths makes them send each write twice in a row then, with a short and a long text.
 	Lengths bool
@@ -93,7 +93,7 @@ type client struct {
 	// A client that only reads is never held up by a write, so it stays with a leader that is cut off.
 	readsOnly bool
 	timeout   time.Duration
-	again     *openAttempt // that it will send once more
+	again     *openAttempt // that it will send next: once more, or as a sequel
 
 	session *session      // nil without a connection
 	planned time.Duration // when a steady client with pauses should send next
@@ -323,6 +323,9 @@ func (c *client) end(a openAttempt, outcome Outcome, reply string) {
 			if a.form != nil && !c.Steady {
 				c.source.keepHandles(a.form, a.Request)
 				c.source.keepIssued(a.form, reply)
+				if c.Pairs && c.closing != nil {
+					c.followUp(a)
+				}
 			}
 		}
 	}

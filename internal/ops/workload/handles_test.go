@@ -2,7 +2,9 @@ package workload
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"instep/internal/engine/process/deploy"
 	"instep/runtime/declare"
@@ -60,5 +62,24 @@ func TestACommandUsesWhatAnotherHasOpened(t *testing.T) {
 	}
 	if 3*all.results[use] < all.answers[use] || all.answers[use] == 0 {
 		t.Errorf("%d of %d had an open session", all.results[use], all.answers[use])
+	}
+}
+
+func TestARareSuccessIsFollowedByWhatNeedsItsKeyAndHandle(t *testing.T) {
+	const void = "VOID from:key hold:bytes(1..64)"
+	all := clientsOf(t, "HOLD from:key amount:int(1..) hold:bytes(1..64)", void)
+	all.Pairs, all.Timeout = true, time.Hour
+	all.Finish()
+	c := all.clients[0]
+	c.source.begin(true)
+	for i := range enoughResults + 1 {
+		c.again = nil
+		c.end(c.attempt([]string{"HOLD", "ann", "5", "x"}), Answered, "+OK")
+		isSequel := c.again != nil && slices.Equal(c.again.Request, []string{"VOID", "ann", "x"})
+		if isSequel != (i < enoughResults) {
+			t.Fatalf("after %d results, the next request is %+v", i, c.again)
+		} else if isSequel {
+			c.end(*c.again, Answered, "+OK")
+		}
 	}
 }
