@@ -98,6 +98,28 @@ func TestAMachineOnAnOldDiskTakesTheSettingsAgain(t *testing.T) {
 	f.requireSaid(f.instep("set", "old_disks=1").ends(0), "Restarted 0 processes")
 }
 
+func TestAMachineOnAnOldDiskTakesTheVersionAgain(t *testing.T) {
+	t.Parallel()
+	f := found(t, "kv", 3, "groups = 1\nreplicas = 3\nno_check = true\nno_copy = true")
+	f.cutPower("m1")
+	f.spawn("cp", "-a", f.dir("m1"), f.dir("snapshot")).ends(0)
+	f.start("m1")
+	f.awaitWhole()
+	upgraded := gives[cluster.Upgraded](f.instep("upgrade", f.storeWithSmallerBatches(), "--unchecked", "--json"))
+	if word := f.open("m2").Wanted()[deploy.DesignKey]; word.Value != upgraded.To {
+		t.Fatalf("a machine on an old disk would find %v after %#v", word, upgraded)
+	}
+
+	f.cutPower("m1")
+	f.must(os.RemoveAll(f.dir("m1")), os.Rename(f.dir("snapshot"), f.dir("m1")))
+	f.start("m1")
+	f.eventually("m1 has caught up", func() bool { return f.open("m1").Wanted()[deploy.DesignKey].Value == upgraded.To })
+	f.awaitWhole()
+	if nodes := f.status().Nodes; slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Design != upgraded.To }) {
+		t.Error(nodes)
+	}
+}
+
 func TestSetLeavesWordFromAFolderWithOnlyTheClusterFile(t *testing.T) {
 	t.Parallel()
 	f := found(t, "kv", 3, loneGroup)

@@ -462,7 +462,10 @@ func (r *roller) finish(ctx context.Context) error {
 	for _, host := range r.absent {
 		r.admin.GiveUp(host)
 	}
-	if err := r.leaveWord(ctx, map[string]string{deploy.DesignKey: r.target.hash()}, len(r.absent) > 0); err != nil {
+	word := map[string]string{deploy.DesignKey: r.target.hash()}
+	if err := r.leaveWord(ctx, word, len(r.absent) > 0); err != nil {
+		return r.unfinished(err.Error())
+	} else if err := r.leaveFirstWord(ctx, word); err != nil {
 		return r.unfinished(err.Error())
 	}
 	if err := r.NoteDesign(r.target.Schema, r.HostIDs()...); err != nil {
