@@ -11,7 +11,7 @@ If each machine is up 99.9% of the time, one of 1,000 is down 63% of the time.
 | --- | --- |
 | A registry: a replicated group that holds settings and the wanted version | Not built. It needs its own founding, upgrades and way out, and the fence would still be the group's members'. |
 | Put settings and the version into the roster, which spreads already | Not built. A machine may have a setting of its own, and a version is a restart with a conversion, not a value to adopt. |
-| **Chosen.** Each machine notes the changes that were finished without someone | `bin/wanted.json` has a number and a value for each key. A host reports only the entries that are in force on its machine. |
+| **Chosen.** Each machine notes the changes that were finished without someone, and [later all](bugs/an-old-disk-never-takes-the-version.md) | `bin/wanted.json` has a number and a value for each key. A host reports only the entries that are in force on its machine. |
 
 A supervisor asks one random host every 3 s, as it did for the roster. If that has a later entry, it runs `instep catch-up` in its own folder, which fetches the programs from a machine that has them.
 A command notes its change on a majority of the machines, numbered above what a majority had. A later command that reaches every machine overrules the entry in the same way. Credentials were in the roster already.

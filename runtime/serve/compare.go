@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"instep/internal/engine/process/admin"
@@ -47,6 +48,9 @@ type comparison struct {
 	word      deploy.Wanted // the latest settings that any has
 	secretAge int           // the highest of those that have turned the host's secret down
 	hasAsked  bool
+	// owesStrictness says that the machine has missed strict_writes=libraries, and could not save it.
+	// So it is under a supervisor of release 0.5.0, as when its whole disk has gone back.
+	owesStrictness atomic.Bool
 }
 
 // newComparison withholds a host's passwords, if other machines may know better.
@@ -140,6 +144,9 @@ func (p *comparison) hear(other int, theirs admin.Offer) error {
 		// They may need a version that the machine has yet to fetch. Its supervisor sees to both.
 		if _, err := saveSettings(context.WithoutCancel(p.asking), p.machine, p.host, admin.SettingsChange{Assignments: missed}); err != nil {
 			p.log.Warn("cannot take the settings that this machine has missed", "reason", err)
+			if slices.Contains(missed, "strict_writes=libraries") {
+				p.owesStrictness.Store(true)
+			}
 		}
 	}
 	p.mu.Lock()
@@ -183,6 +190,13 @@ func (p *comparison) areMost(c *deploy.Cluster, group int, isHeard func(host int
 		}
 	}
 	return lead > 0
+}
+
+// settings gives the machine's, with the strictness that it owes.
+func (p *comparison) settings() deploy.Settings {
+	own := p.machine.Current().Settings
+	own.StrictLibraries = own.StrictLibraries || !own.StrictWrites && p.owesStrictness.Load()
+	return own
 }
 
 // oldDisks is how many old disks a node must allow for: the highest of the value that its host started with and the

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
@@ -23,6 +25,9 @@ func (s *server) changeSettings(ctx context.Context, change admin.SettingsChange
 		return admin.SavedSettings{}, err
 	}
 	if !change.IsTrial {
+		if slices.ContainsFunc(change.Assignments, func(a string) bool { return strings.HasPrefix(a, "strict_writes=") }) {
+			s.comparison.owesStrictness.Store(false)
+		}
 		err = s.doEvenIfWaiting(ctx, s.followSettings)
 	}
 	return admin.SavedSettings{Settings: saved.Settings, AreAhead: saved.NeedRestart(s.machine.Settings)}, err
@@ -50,7 +55,7 @@ func saveSettings(ctx context.Context, m machine.Machine, host int, change admin
 
 // followSettings puts those of the saved settings in force that need no restart, and a higher old_disks.
 func (s *server) followSettings() {
-	if current := s.machine.Current(); current.Strictness() != s.config.Cluster.Strictness() {
+	if current := s.comparison.settings(); current.Strictness() != s.config.Cluster.Strictness() {
 		next := *s.config.Cluster
 		next.StrictWrites, next.StrictLibraries = current.StrictWrites, current.StrictLibraries
 		s.config.Cluster = &next
