@@ -249,7 +249,7 @@ func (c *cluster) start(hosts ...int) {
 		words := slices.Concat(h.wrap, []string{filepath.Join(h.folder, "bin", "node"), "host", "--dir", h.folder, "--id", strconv.Itoa(i)}, h.routes)
 		orphaned := syscall.SIGKILL
 		if c.supervised {
-			words = []string{filepath.Join(h.folder, "bin", "node"), "run", "--dir", h.folder, "--machine", fmt.Sprint("m", i)}
+			words = onMachine(i, filepath.Join(h.folder, "bin", "node"), "run", "--dir", h.folder, "--machine", fmt.Sprint("m", i))
 			orphaned = syscall.SIGTERM // A kill would leave its host running.
 		}
 		cmd := exec.Command(words[0], words[1:]...)

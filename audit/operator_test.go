@@ -145,8 +145,8 @@ func (c *cluster) install(h int) {
 // run starts host h's machine as an operator does. It takes over a host that is running.
 func (c *cluster) run(h int, options ...string) *job {
 	folder := c.hosts[h].folder
-	cmd := exec.CommandContext(c.t.Context(), filepath.Join(folder, "bin", "node"),
-		append([]string{"run", "--dir", folder, "--machine", fmt.Sprint("m", h)}, options...)...)
+	words := onMachine(h, filepath.Join(folder, "bin", "node"), "run", "--dir", folder, "--machine", fmt.Sprint("m", h))
+	cmd := exec.CommandContext(c.t.Context(), words[0], append(words[1:], options...)...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // A kill would leave its host running.
 	j := startJob(c.t, cmd)
 	c.t.Cleanup(func() { <-j.done })

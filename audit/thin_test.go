@@ -15,16 +15,54 @@ import (
 // ownNetwork is the variable in which a test that has run itself again finds the name of its first network namespace.
 const ownNetwork = "AUDIT_OUTER_NETWORK"
 
+// machineNetworks holds each machine's network namespace, in a test that has run itself again.
+var machineNetworks []string
+
+// onMachine returns the words that run a command in a machine's network.
+func onMachine(m int, words ...string) []string {
+	if machineNetworks == nil {
+		return words
+	}
+	return append([]string{"nsenter", "--net=" + machineNetworks[m]}, words...)
+}
+
+// clientsMachine is the audit's own place on the switch.
+const clientsMachine = 5
+
+// plugIn joins five machines and the audit by a switch. Each has a network namespace, and so dials from its own address.
+// On one loopback device all would dial from the first machine's, and no filter could tell for whom a reply is.
+func plugIn(t *testing.T) {
+	shell(t, "ip link add switch up type bridge; echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind") // freePorts tries the first machine's address.
+	for m := range clientsMachine + 1 {
+		pid := os.Getpid()
+		if m != clientsMachine {
+			holder := exec.CommandContext(t.Context(), "sleep", "infinity")
+			holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+			must(t, holder.Start())
+			t.Cleanup(func() { _ = holder.Wait() })
+			pid = holder.Process.Pid
+		}
+		machineNetworks = append(machineNetworks, fmt.Sprintf("/proc/%d/ns/net", pid))
+		shell(t, fmt.Sprintf(`ip link add port%[1]d up master switch type veth peer name wire netns %[2]d
+			nsenter --net=%[3]s sh -ec '
+				ip link set lo up
+				ip address flush dev lo
+				echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet
+				ip link set wire mtu 1500 gso_max_size 1500 up
+				ip address add %[4]s/24 dev wire scope global'`, m, pid, machineNetworks[m], machineAddress(m)))
+	}
+}
+
 // inOwnNetwork runs the test again in a new network namespace, and says whether this is that run.
 func inOwnNetwork(t *testing.T) bool {
 	current, err := os.Readlink("/proc/self/ns/net")
 	must(t, err)
 	if outer := os.Getenv(ownNetwork); outer != "" && outer != current {
-		shell(t, "ip link set lo mtu 1500 gso_max_size 1500 up")
+		plugIn(t)
 		return true
 	}
-	if exec.Command("unshare", "--net", "tc", "qdisc", "add", "dev", "lo", "root", "htb").Run() != nil {
-		t.Skip("needs tc, and the right to make a network namespace")
+	if exec.Command("unshare", "--net", "sh", "-ec", "ip link add type bridge; ip link add type veth; tc qdisc add dev lo root htb").Run() != nil {
+		t.Skip("needs tc, bridges, veth, and the right to make a network namespace")
 	}
 	cmd := exec.Command("unshare", "--net", os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$", "-long", flag.Lookup("long").Value.String())
 	cmd.Env, cmd.SysProcAttr = append(os.Environ(), ownNetwork+"="+current), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -42,15 +80,16 @@ func shell(t *testing.T, script string) {
 
 // narrow gives each machine a link that brings it 10 Mbit/s, and drops what would queue for over 120 ms.
 func narrow(t *testing.T, machines ...int) (widen func()) {
-	script := "tc qdisc add dev lo root handle 1: htb\n"
+	var add, remove string
 	for _, m := range machines {
-		script += fmt.Sprintf(`tc class add dev lo parent 1: classid 1:%[1]d htb rate 10mbit quantum 1500
-			tc qdisc add dev lo parent 1:%[1]d bfifo limit 150000
-			tc filter add dev lo parent 1: protocol ip u32 match ip dst %[2]s flowid 1:%[1]d
-			`, m+1, machineAddress(m))
+		add += fmt.Sprintf(`tc qdisc add dev port%[1]d root handle 1: htb default 1
+			tc class add dev port%[1]d parent 1: classid 1:1 htb rate 10mbit quantum 1500
+			tc qdisc add dev port%[1]d parent 1:1 bfifo limit 150000
+			`, m)
+		remove += fmt.Sprintf("tc qdisc del dev port%d root\n", m)
 	}
-	shell(t, script)
-	return func() { shell(t, "tc qdisc del dev lo root") }
+	shell(t, add)
+	return func() { shell(t, remove) }
 }
 
 // catchUpThinly makes a group need a follower that lacks 10 MB, which its link takes 8 s to bring.
@@ -82,7 +121,7 @@ func catchUpThinly(r *trial) {
 // onFullLinks has a fault happen while writers send more than the links carry.
 func onFullLinks(f fault) fault {
 	return fault{f.name + ", on full links", func(r *trial) {
-		defer narrow(r.t, r.all()...)()
+		defer narrow(r.t, append(r.all(), clientsMachine)...)()
 		flood := r.startFlood(2, 8, 100_000)
 		defer flood.halt()
 		flood.await(2)

@@ -32,10 +32,16 @@ The shared round trip was not timed by itself.
 
 **Tests.** `TestOnlyALongBacklogOnAThinNetworkCrowdsALink`, `TestAHostHearsOfACrowdedLinkUntilTheNewsStop` and `TestOnlyASocketThatLeadsToACrowdedMachineGivesWay` have the parts, and `TestThinLinks` the whole.
 
-**What is left.** That worst case has no time to spare in the test's minute, so the test can still fail.
-It passed unchanged in two runs, whose slowest trials took 24 s and 60.0 s. Two more, side by side on three busy cores, were cut off after ten minutes while a checker of each was minutes behind.
+**What is left.** That worst case has no time to spare in the test's minute.
+On one loopback device, the test passed unchanged in two runs, whose slowest trials took 24 s and 60.0 s. Two more, side by side on three busy cores, were cut off after ten minutes while a checker of each was minutes behind.
 The checkers' reports do not give way, and took up to 180 KB/s. Compression would save only a third of them.
 A host that shares no group with the sender and the follower is not told, and goes by delay alone.
+
+**The test's network** was wrong too. A reply went to 127.0.0.1 whoever had dialled. So the first machine's link carried all machines' replies, and another machine's link missed those to its own connections.
+Now each machine has a network namespace, and a port on a bridge that can be narrowed. So has the audit, whose port is narrowed with the full links. Only traffic within a machine is no longer narrowed. The limits and the load are the same.
+Dialling from an address that is no machine's was not chosen: no reply would then have been narrowed.
+
+With the follower forced onto the first machine and wiped in each trial, it then caught up in 13, 25 and 39 s, at a load average of over 200. A second such run took 12, 26 and 28 s. Four runs of the test itself passed, and their slowest trials took from 21 to 38 s.
 
 **Cost.** A checker on the follower's machine falls behind meanwhile, and so does a standby's copy there. A machine that is lost then may leave a gap. Links have a new kind of frame, which is sent only to hosts that offer to take it.
 
