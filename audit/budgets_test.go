@@ -50,27 +50,32 @@ func (c *cluster) watchDisk() *atomic.Int64 {
 	return most
 }
 
+const largeReceiptBytes = 8 << 10
+
+// largeReceipts gives a pipeline of 100 receipts that fill memory.
+func (r *trial) largeReceipts(group int) (commands [][]string) {
+	for range 100 {
+		receipt := r.load.receipt(group)
+		commands = append(commands, []string{"SET", receipt[1], receipt[2] + strings.Repeat("b", largeReceiptBytes)})
+	}
+	return commands
+}
+
 // fill writes receipts until every group has refused them all for three seconds, and returns those that were acknowledged.
 func (r *trial) fill(budgetMiB int) (keys [][]string) {
-	const size = 8 << 10
 	keys = make([][]string, r.groups)
 	stored := 0
 	for lastTaken := now(); now() < lastTaken+3*time.Second; {
 		for g := range r.groups {
-			var commands [][]string
-			for range 100 {
-				receipt := r.load.receipt(g)
-				commands = append(commands, []string{"SET", receipt[1], receipt[2] + strings.Repeat("b", size)})
-			}
 			c, err := dial(r.leader(g))
 			must(r.t, err)
-			for _, o := range r.load.send(c, g, patient, commands...) {
+			for _, o := range r.load.send(c, g, patient, r.largeReceipts(g)...) {
 				if !o.gotOOM() {
 					lastTaken = now()
 				}
 				if o.reply == "+OK" {
 					keys[g] = append(keys[g], o.args[1])
-					stored += size
+					stored += largeReceiptBytes
 				}
 			}
 			c.close()

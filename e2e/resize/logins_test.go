@@ -2,6 +2,7 @@ package resize_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"instep/internal/engine/process/machine"
+	"instep/internal/selftest/known"
 )
 
 // sendLogin sends a password to a node, and gives a way to wait for the reply.
@@ -92,4 +94,17 @@ func TestAHostThatMissesTheEndOfARotationTakesOnlyTheNewPassword(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHostThatMissesAWholeRotationShowsNoMetricsForTheEndedPassword(t *testing.T) {
+	t.Parallel()
+	f := missedRotation(t)
+	f.cutPower("m1")
+	f.cutPower("m2")
+	f.signal("m3", machine.HostLock(2), syscall.SIGCONT)
+	var wrong error
+	if f.showsMetrics(2, "first") {
+		wrong = errors.New("it has taken the ended password")
+	}
+	known.Issue(t, "a-paused-machine-takes-an-ended-password", wrong)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/network/hints"
@@ -120,4 +121,28 @@ func TestGoRedisMayWriteBehindAnotherCallersRead(t *testing.T) {
 		wrong = fmt.Errorf("the node got only %q", taken)
 	}
 	known.Issue(t, "autopipeline-gets-writes-refused", wrong)
+}
+
+// The node answers another client twice a second.
+func TestARequestToASlowNodeIsAnsweredWithinTwoSeconds(t *testing.T) {
+	r := newRig("")
+	r.send("incr b\n")
+	r.take()
+	other := r.another()
+	for len(r.out) == 0 && r.now < time.Minute {
+		other.send("get b\n")
+		requests, _ := r.Requests()
+		for _, request := range requests {
+			r.Reply(request.Conn, request.Seq, reply{kind: "int", n: 1}.body())
+		}
+		r.after(500*time.Millisecond, leading)
+	}
+	if len(r.out) == 0 || r.now > patience+time.Second {
+		t.Fatalf("after %v the client has %q", r.now, r.out)
+	}
+	var wrong error
+	if r.now > 2*time.Second {
+		wrong = fmt.Errorf("it got %q after %v", r.out, r.now)
+	}
+	known.Issue(t, "a-request-to-a-slow-node-waits-30-seconds", wrong)
 }

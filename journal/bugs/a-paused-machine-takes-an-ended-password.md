@@ -22,4 +22,4 @@
 
 **Cost.** During a rotation, a host in a minority refuses the old password, also before it has ended.
 
-**Test.** `TestAHostThatMissesTheEndOfARotationTakesOnlyTheNewPassword`.
+**Tests.** `TestAHostThatMissesTheEndOfARotationTakesOnlyTheNewPassword`. `TestAHostThatMissesAWholeRotationShowsNoMetricsForTheEndedPassword` shows what is still **open,** and is expected to fail.
