@@ -53,7 +53,11 @@ func (c *Copier) isBeyondBudget(p *stored, pin int64) bool {
 	for _, slot := range c.Slots { // no check starts before the log has reached each node's first base
 		pin = max(pin, record.Base(p.folder.CheckpointsOf(slot), p.start(), 0))
 	}
-	return c.hasBacklogBefore(p) || !p.filling && c.isAhead(p) && p.status.End.Position-pin > c.allowance.Load()
+	for _, base := range p.bases { // those that are on their way
+		pin = max(pin, base.Position)
+	}
+	// A copy that is to begin again stores nothing more, and its stream ends only by being read.
+	return c.hasBacklogBefore(p) || !c.afresh && c.isAhead(p) && p.status.End.Position-pin > c.allowance.Load()
 }
 
 // shedDropped deletes what has been checked of the parts after which a gap comes anyway.

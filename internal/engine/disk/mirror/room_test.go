@@ -82,3 +82,55 @@ func TestACopyBeyondItsBudgetWaitsForItsCheck(t *testing.T) {
 		t.Error("the copy and its check wait for each other")
 	}
 }
+
+// A host sends its backlog far faster than the copier fetches a checkpoint.
+func TestACopyThatAwaitsItsBasesKeepsToItsBudget(t *testing.T) {
+	const allowance = retain / 2
+	h := startHost(t, machine(t), 0, 0)
+	first := openKeeper(t, machine(t), h, nil)
+	first.subscribe()
+	h.write(4*retain, first.check)
+	first.hangUp(false)
+	h.write(4 * retain)
+
+	k := openKeeper(t, machine(t), h, nil)
+	k.pressure, k.pipe = mirror.Short, new(pipe)
+	k.Allow(allowance, mirror.Short)
+	stream, grant, err := h.source.Subscribe(k.Request(), k.pipe)
+	must(t, err)
+	k.stream = stream
+	must(t, k.Begin(grant))
+	if len(grant.Bases) == 0 {
+		t.Fatal("the copy needs no base")
+	}
+	for isLive := false; !isLive && !k.Paused(); k.receive() {
+		isLive, err = stream.CatchUp()
+		must(t, err)
+	}
+	const piece = 1<<20 + 64<<10 // the most that one call sends
+	if ahead := k.Size() - (grant.Pin - grant.From.Position); ahead > allowance+piece {
+		t.Errorf("the copy has %d bytes beyond the pin, and is allowed %d", ahead, allowance)
+	}
+	must(t, k.Upkeep(mirror.Files(h.cluster), nil, mirror.Short))
+	if part := k.parts()[0]; !part.startsAt(grant.Pin) || part.End.Position < grant.Pin {
+		t.Errorf("no check can start in the paused copy: %+v", part.Status)
+	}
+}
+
+func TestAPausedCopyThatHasShedItsBasesBeginsAgainForANewCheck(t *testing.T) {
+	h, k := pair(t, 0)
+	k.pressure = mirror.Short
+	h.write(4*retain, k.check)
+	h.write(retain, k.pump)
+	if k.Allow(retain/2, mirror.Short); !k.Paused() || !k.parts()[0].Lacking {
+		t.Fatal("the copy is to be paused, and without bases")
+	}
+	if k.Prepare(); k.Paused() {
+		t.Fatal("the check waits for bases, and the copy for the check")
+	}
+	before := k.Size()
+	h.write(retain)
+	if _, _, err := k.Receive(k.pipe); err == nil || k.Size() != before {
+		t.Errorf("the stream goes on: %v", err)
+	}
+}
