@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"instep/internal/engine/disk/mirror"
@@ -133,6 +134,11 @@ func (w *worker) describe(result *verify.Result) update {
 	}
 	// A keeper that is cut off sees hosts that are down, which says nothing about the present.
 	u.Silent = result.Unavailable
+	for _, tail := range result.LostTails {
+		if tail.AtMost == 0 && slices.Contains(u.Silent, tail.Host) {
+			u.Unconfirmed++
+		}
+	}
 	if !u.lacksMost(w.share) && result.Clock > 0 {
 		w.until = time.UnixMicro(int64(result.Clock))
 	}

@@ -16,6 +16,7 @@ type Summary struct {
 	Events        int64   `json:"events"`
 	Gaps          int     `json:"gaps"`
 	LostTails     int     `json:"lost_tails"`
+	Unconfirmed   int     `json:"lost_tails_unconfirmed,omitempty"` // as in Findings
 	FirstBad      string  `json:"first_bad,omitempty"`
 	Evidence      string  `json:"evidence,omitempty"`
 	// Sampled lists the invariants that were not judged at every step.
@@ -60,6 +61,7 @@ func Summarise(reports []*Report) Summary {
 		s.Events += r.Events
 		s.Gaps += r.Gaps + len(r.Holes)
 		s.LostTails += r.LostTails
+		s.Unconfirmed += r.Unconfirmed
 		s.Sampled = append(s.Sampled, r.Sampled...)
 		unjudged = unjudged || r.Until.IsZero()
 		if !r.Until.IsZero() {
@@ -97,8 +99,11 @@ func (s Summary) String() string {
 	if s.Gaps > 0 {
 		fmt.Fprintf(&text, "; gaps: %d", s.Gaps)
 	}
-	if s.LostTails > 0 {
-		fmt.Fprintf(&text, "; lost tails: %d", s.LostTails)
+	if lost := s.LostTails - s.Unconfirmed; lost > 0 {
+		fmt.Fprintf(&text, "; lost tails: %d", lost)
+	}
+	if s.Unconfirmed > 0 {
+		fmt.Fprintf(&text, "; nodes whose last events the checker has not heard: %d", s.Unconfirmed)
 	}
 	if len(s.Sampled) > 0 {
 		text.WriteString("; invariants only sampled: " + strings.Join(s.Sampled, ", "))

@@ -65,6 +65,8 @@ type Findings struct {
 	Events    int64         `json:"events"`
 	Gaps      int           `json:"gaps"`
 	LostTails int           `json:"lost_tails"`
+	// Unconfirmed is how many of those rest only on a host's silence. They go if it returns with its log.
+	Unconfirmed int `json:"lost_tails_unconfirmed,omitempty"`
 	// Sampled lists the invariants that were not judged at every step.
 	Sampled []string `json:"invariants_sampled,omitempty"`
 	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
