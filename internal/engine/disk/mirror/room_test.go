@@ -134,3 +134,26 @@ func TestAPausedCopyThatHasShedItsBasesBeginsAgainForANewCheck(t *testing.T) {
 		t.Errorf("the stream goes on: %v", err)
 	}
 }
+
+func TestCopiesBeyondTheirBudgetTakeNoMore(t *testing.T) {
+	h, k := pair(t, 0)
+	k.pressure = mirror.Short
+	h.write(4*retain, k.check)
+	k.Allow(1, mirror.Short)
+	k.Prepare()
+	k.hangUp(false)
+	k.pipe = new(pipe)
+	stream, grant, err := h.source.Subscribe(k.Request(), k.pipe)
+	must(t, err)
+	k.stream = stream
+	must(t, k.Begin(grant))
+	for isLive := false; !isLive && !k.Paused(); k.receive() {
+		isLive, err = stream.CatchUp()
+		must(t, err)
+	}
+	var wrong error
+	if k.Size() > retain/8 {
+		wrong = fmt.Errorf("a copy with no room took %d bytes, so that a check can start", k.Size())
+	}
+	known.Issue(t, "copies-of-logs-fill-the-disk-and-stop-writes", wrong)
+}
