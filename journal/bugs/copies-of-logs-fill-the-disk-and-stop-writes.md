@@ -21,7 +21,7 @@ Pausing every stream at the budget was not built: the check may be waiting for t
 
 **How it showed.** The case showed `OOM` again in one run of four on `cdb674c7`, when the copies had taken 264 of 500 MiB.
 
-**Cause.** Every file of each machine was listed four times a second. A host that has dropped log gives its keeper a new part, which was exempt from the budget until its checkpoint had been fetched.
+**One cause.** Every file of each machine was listed four times a second. A host that has dropped log gives its keeper a new part, which was exempt from the budget until its checkpoint had been fetched.
 The host sends its backlog much faster than that: one part took 90 MiB in half a second, with the copies already beyond their budget. A host refuses writes once it has under about 3.2 times its state, here 68 MiB.
 Seven runs on 500 MiB brought a host down to 94 MiB, and none to `OOM`. On 360 MiB both runs gave it, each within a second of two new parts beginning.
 
@@ -32,7 +32,7 @@ That also ends a wait that only a unit test has shown: a paused copy that had sh
 | --- | --- | --- | --- |
 | 360 MiB, 60 s | 2 of 2 | 0 of 4 | 72 MiB |
 | 420 MiB | 0 of 4 | 0 of 1 | 95 MiB |
-| 500 MiB | 0 of 7 | RESULT | Not traced |
+| 500 MiB | 0 of 7 | 1 of 8 | Not traced |
 
 Several runs shared three cores, so each had less load than it would alone. "After" on 500 MiB is the case unchanged.
 
@@ -42,6 +42,8 @@ Several runs shared three cores, so each had less load than it would alone. "Aft
 
 **Tests.** `TestACopyThatAwaitsItsBasesKeepsToItsBudget` and `TestAPausedCopyThatHasShedItsBasesBeginsAgainForANewCheck`.
 
-**Still open.** The budget is no hard limit: the copies still took up to MOST of 500 MiB. Beyond it, each stream may take its bases, the log from there to the pin, and its allowance. Files that are deleted but still open seem to take up to 40 MiB more.
-No run has given `OOM` since, but one on 360 MiB came within 4 MiB of it. `TestCopiesBeyondTheirBudgetTakeNoMore` shows the excess, and is expected to fail.
+**Still open.** The case still gave `OOM` in one run of eight, to 20,000 writes within 8 s, when the copies had taken 343 of 500 MiB. The other seven peaked at 214, 242, 244, 258, 262, 264 and 286 MiB.
+That run was not traced. Its copies grew from about 32 s on, which is when a second checker stands in and adds a stream of its own machine's host. A traced run before the fix went to 288 MiB that way.
+The budget is no hard limit. Beyond it, each stream may take its bases, the log from there to the pin, and its allowance. Files that are deleted but still open seem to take up to 40 MiB more.
+`TestCopiesBeyondTheirBudgetTakeNoMore` shows the excess every time, though not the `OOM`, and is expected to fail.
 To refuse the bases too was not built: the check would wait for them, and the other copies for the check, for good. A hard limit has to delete unchecked copies, and record that as a gap.

@@ -11,4 +11,4 @@
 
 **Test.** `TestASilentHostsTailIsNotCalledLost`.
 
-**Not seen.** The lead also named a passing `fail`. LEAD
+**Not seen.** The lead also named a passing `fail`. Two such runs, one with 3,225 transfers, gave no `fail` or gap in 365 answers. That does not rule out a rare one.
