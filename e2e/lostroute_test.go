@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,14 +30,38 @@ func TestALibraryThatLosesItsRouteToTheLeaderIsServedAgain(t *testing.T) {
 	c.verify()
 }
 
+// On a busy machine the lead may move for another reason. That serves the write and shows nothing, so the fault is then repeated.
 func TestALibraryThatLosesItsRouteWhileIdleIsServedAgain(t *testing.T) {
 	t.Parallel()
+	for range 4 {
+		if loseRouteWhileIdle(t) {
+			return
+		}
+		t.Log("the lead has moved for another reason")
+	}
+	t.Error("no leader noticed that it had lost its client")
+}
+
+// loseRouteWhileIdle requires that the library is served again, and reports whether its leader had noticed the loss.
+func loseRouteWhileIdle(t *testing.T) bool {
 	c := up(t, design(t, "../designs/kv"), "--replicas", "3", "--unchecked")
 	db := newRoutedClient(t, c.Nodes[0].Client, c.Nodes[1].Client, c.Nodes[2].Client)
 	eventually(t, "a leader served a write", db.writes)
 	time.Sleep(5 * time.Second) // the application is idle
 	db.loseLeader()
+	isServed, end := false, time.Now().Add(10*time.Second)
+	eventually(t, "the library stopped trying", func() bool {
+		isServed = db.writes()
+		return isServed || time.Now().After(end)
+	})
+	log, err := os.ReadFile(filepath.Join(c.Dir, "logs", fmt.Sprintf("host-%d.log", c.Nodes[db.lost.Load()].Host)))
+	must(t, err)
+	hasNoticed := bytes.Contains(log, []byte("clients do not reach it"))
+	if !hasNoticed && !isServed {
+		t.Fatal("within 10 s, the leader did not notice that it had lost its client")
+	}
 	eventually(t, "a write was served again", db.writes)
+	return hasNoticed
 }
 
 // routedClient is a library's client of one group, which can lose its route to a node.

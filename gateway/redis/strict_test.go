@@ -101,7 +101,8 @@ func TestALibraryThatResendsPipelinesGetsNoWriteBehindAReadOfItsSlot(t *testing.
 				r.router.cluster.StrictLibraries = isStrict
 				r.send("client " + greeting + "\n" + pipeline)
 				(&fakeNode{Gateway: r.Gateway}).answerAll(reply{kind: "int", n: 1})
-				if strings.Contains(string(r.out), respio.LeftOpen(errReread)) != (isUnsafe && resends && isStrict) {
+				isRefused := strings.Contains(string(r.out), respio.LeftOpen(errReread))
+				if isRefused != (isUnsafe && resends && isStrict) || strings.Contains(string(r.out), errReread) {
 					t.Errorf("after %q, with strict_writes=%v, %q gave %q", greeting, isStrict, pipeline, r.out)
 				}
 				if got := r.gives(write); got[0] == '-' {

@@ -31,4 +31,4 @@ With a real pause of 2 s, redis-py with a timeout of 1 s got 2 for its one incre
 At first a cell kept no hash, and a tester had 31% of all new writes refused after 14,000 a second. Now only a bucket of four that overflows suspects others.
 `TestAllRecentWritesAreSuspectAndFewOthers` allows 1% at that rate. By calculation it is about 40% at 80,000 a second.
 
-**Still open** for a resend that reaches a proxy without that file, as on another machine, and for a library that is set to wait over 15 s. `TestAProxyOnAnotherMachineDoublesNoWrite` is expected to fail.
+**Still open** for a resend that reaches a proxy without that file, as on another machine, and for a library that is set to wait over 15 s. `TestAProxyOnAnotherMachineDoublesNoWrite` and `TestALateResendAfterAKillOfTheProxyDoublesNoWrite` are expected to fail.

@@ -25,5 +25,6 @@ A tester (a model) saw such a pipeline double whole on a busy machine, most like
 
 **Cost.** While any client is in a long pipeline, or stuck in one, the record holds all writes since. A kill then refuses more new writes by chance.
 
-**Limit.** Nothing marks a pipeline's end. A sender so slow that it rests between commands, with few replies unread, has the bytes of a client that sends many short pipelines.
+**Still open.** Nothing marks a pipeline's end. A sender so slow that it rests between commands, with few replies unread, has the bytes of a client that sends many short pipelines.
 A first form of the test left 250 ms between pieces, some of which ended with a command, and 37 of 100 writes ran twice. It now leaves 60 ms, since a silence of 100 ms between two commands ends a resend.
+`TestAPipelineWithPausesDoesNotRunAgainAfterAKillOfTheProxy` has the 250 ms, and is expected to fail.

@@ -18,4 +18,4 @@ The tester's script then gave no surplus, with timeouts of 2 s and of 1 s. Witho
 
 **Cost.** Another caller of redis-py is refused so too, if it opens a connection meanwhile and begins with the same write. Its next pipeline runs.
 
-**Limit.** [A pause between two commands](a-killed-proxy-forgets-a-long-pipeline.md) can pass for the pipeline's end.
+**Still open.** [A pause between two commands](a-killed-proxy-forgets-a-long-pipeline.md) can pass for the pipeline's end.

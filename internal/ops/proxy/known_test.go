@@ -2,7 +2,9 @@ package proxy
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/selftest/known"
 )
@@ -32,6 +34,48 @@ func TestAProxyOnAnotherMachineDoublesNoWrite(t *testing.T) {
 		wrong = fmt.Errorf("the key has %s", value)
 	}
 	known.Issue(t, "a-killed-proxy-doubles-a-write", wrong)
+}
+
+// The library is set to wait long before it resends.
+func TestALateResendAfterAKillOfTheProxyDoublesNoWrite(t *testing.T) {
+	w := newWorld(t, "")
+	w.warm().send("add b 1\n")
+	w.work()
+	w = w.successor()
+	w.pass(resendsWithin + time.Second)
+	c := w.connect("add b 1\n")
+	w.pass(timeout)
+	var wrong error
+	if value := w.stores[0].values["b"]; value == "011" {
+		wrong = fmt.Errorf("the resend got %q, and the key has %s", c.out, value)
+	} else if value != "01" {
+		t.Fatalf("the key has %s", value)
+	}
+	known.Issue(t, "a-killed-proxy-doubles-a-write", wrong)
+}
+
+// The pipeline takes 15 s, and each of its pauses falls between two commands. Its resend comes at once, and whole.
+func TestAPipelineWithPausesDoesNotRunAgainAfterAKillOfTheProxy(t *testing.T) {
+	const writes = 60
+	w := newWorld(t, "")
+	c, pipeline := w.connect(""), ""
+	for i := range writes {
+		command := fmt.Sprintf("add b %d,\n", i)
+		pipeline += command
+		c.send(command)
+		w.pass(time.Second / 4)
+	}
+	w.expectOnce(writes)
+	w = w.successor()
+	w.connect(pipeline)
+	w.pass(timeout)
+	var wrong error
+	if doubled := strings.Count(w.stores[0].values["b"], ",") - writes; doubled >= writes {
+		t.Fatal("even its last writes ran twice")
+	} else if doubled > 0 {
+		wrong = fmt.Errorf("%d of its %d writes ran twice", doubled, writes)
+	}
+	known.Issue(t, "a-killed-proxy-forgets-a-long-pipeline", wrong)
 }
 
 func TestAWriteToASilentGroupDoesNotLandBehindItsClientsCommandForAnother(t *testing.T) {
