@@ -12,4 +12,4 @@ The lead then moves only if a peer has heard from a client in the last 2.5 s. Be
 
 **Cost.** For each idle group, a probe and its answer each second, and a system call about every 3 s. Its effect on an idle host's processor was not measured.
 
-**Tests.** `TestAnIdleClientIsMissedOnceItHasLeftSeveralProbesUnanswered`, and `TestALibraryThatLosesItsRouteWhileIdleIsServedAgain` in `e2e`, which was expected to fail and now requires a served write.
+**Tests.** `TestAnIdleClientIsMissedOnceItHasLeftSeveralProbesUnanswered`, and `TestALibraryThatLosesItsRouteWhileIdleIsServedAgain` in `e2e`, which was expected to fail and now requires that the leader notices within 10 s, and a served write.
