@@ -18,6 +18,6 @@ It came with [the fix for a locked payer's reader](a-reader-of-a-locked-payer-ho
 **Tests.** The scene `queued-debit` fails without the fix, and `queued-stuck` with the first row's. The payee's group is slow in both, so that debits always overlap. Two earlier scenes had not shown it.
 On a real cluster, a read got `TRYAGAIN` in 2 runs of 3 before the fix, and took 0.73 s in the third. With it, none of 18 reads in 3 runs took over 0.1 s.
 
-**Cost.** While a leader has an overdue token, it looks up each argument of each message.
+**Cost.** While a leader has an overdue token, it looks up each argument of each message. A queued debit also no longer [shows a new leader that its payer is stuck](a-new-leader-does-not-know-a-stuck-payer.md).
 
 **What is left.** Without a reader, nothing drains the lock. So the queued debit's own client still gets `ERR outcome unknown`, and the debit ends once it is covered or the others pause.

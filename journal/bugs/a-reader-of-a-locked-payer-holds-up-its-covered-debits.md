@@ -13,4 +13,4 @@ To go by the lock's age would have starved the readers once the payee's group wa
 
 **Cost.** A leader keeps a token and a key for each such transfer.
 
-**What is left.** Debits can wait once, until the first transfer's client is answered. A new leader knows of a stuck transfer only once a client has repeated it or sent another.
+**What is left.** Debits can wait once, until the first transfer's client is answered. [A new leader knows of a stuck transfer](a-new-leader-does-not-know-a-stuck-payer.md) only once a client has repeated it, or another has got stuck.

@@ -155,6 +155,50 @@ func (s Store) stickQueuedDebit(seed uint64) (string, error) {
 	return fmt.Sprintf("the slowest debit took %v, and a read got %q\n", p.slowest.Round(ms), reply), err
 }
 
+// queueBehindStuckDebit gives a scene in which one debit waits for a paused group, and another is queued behind it.
+// It fails if a covered debit then waits for the payer's reader. The payer's leader may be killed between the first two.
+func queueBehindStuckDebit(killsLeader bool) func(Store, uint64) (string, error) {
+	return func(s Store, seed uint64) (string, error) {
+		r, err := s.startSteady(seed, deploy.NodeLayout, 3, 2*ms)
+		if err != nil {
+			return "", err
+		}
+		r.Run(time.Second) // the level rises
+		key := r.accounts()
+		debit := func(id, to, amount, want string) time.Duration {
+			payer := r.callLeader(0)
+			began := r.Now()
+			if reply := payer.awaitFor(2*time.Second, transfer(key[0], id, to, amount)...); !strings.HasPrefix(reply, want) {
+				r.Err = cmp.Or(r.Err, fmt.Errorf("the debit %q got %q", id, reply))
+			}
+			return r.Now() - began
+		}
+		r.callLeader(0).await("SET", key[0], "1000")
+		r.pauseGroup(1, true)
+		debit("stuck", key[1], "600", "-ERR outcome unknown")
+		if killsLeader {
+			leader, _ := r.leaderOf(0)
+			kill(r, leader.Host)
+			r.Run(2 * time.Second)
+		}
+		debit("queued", key[2], "700", "-ERR outcome unknown")
+
+		reader := r.callLeader(0)
+		var read func(string, time.Duration)
+		read = func(string, time.Duration) { reader.call([]string{"GET", key[0]}, read) }
+		read("", 0)
+		var slowest time.Duration
+		for i := range 5 {
+			r.Run(20 * ms)
+			slowest = max(slowest, debit(fmt.Sprint(i), key[2], "1", "+OK"))
+		}
+		if err = r.Err; err == nil && slowest > 200*ms {
+			err = errors.New("covered debits wait for a reader")
+		}
+		return fmt.Sprintf("the slowest covered debit took %v\n", slowest.Round(ms)), err
+	}
+}
+
 // trustOldDisks takes a bare majority of a payer's group back to disks of release 0.5.0's level, with a settle left over.
 // That must not confirm a new transfer, and transfers must go on once the other nodes are back.
 func (s Store) trustOldDisks(seed uint64) (string, error) {

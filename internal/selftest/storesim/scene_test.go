@@ -18,7 +18,7 @@ func TestScenes(t *testing.T) {
 		"rest-when-busy", "deposed-leader", "lead-again", "slow-elections", "failovers", "unsure-majority",
 		"slow-writes", "slow-failover", "thin-link", "full-links",
 		"busy-trouble", "busy-kill", "busy-faults", "wrong-clocks", "slow-clocks",
-		"swaying-id", "stuck-payer", "queued-debit", "queued-stuck", "old-disks", "full-memory", "appends",
+		"swaying-id", "stuck-payer", "queued-debit", "queued-stuck", "behind-stuck", "old-disks", "full-memory", "appends",
 		"slow-writes", "slow-failover", "thin-link", "short-absence", "full-links",
 		"delay", "loss", "slow-disk", "no-clients", "drain-two", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
@@ -33,6 +33,15 @@ func TestScenes(t *testing.T) {
 			t.Fatalf("%v: %s", err, said)
 		}
 		known.Issue(t, "a-swaying-clock-ends-a-lifetime-early", err)
+	})
+	t.Run("stuck-failover", func(t *testing.T) {
+		t.Parallel()
+		said, err := exec.CommandContext(t.Context(), binary, "-scene", "stuck-failover").CombinedOutput()
+		t.Log("\n" + string(said))
+		if err != nil && !bytes.Contains(said, []byte("covered debits wait for a reader")) {
+			t.Fatal(err)
+		}
+		known.Issue(t, "a-new-leader-does-not-know-a-stuck-payer", err)
 	})
 }
 
