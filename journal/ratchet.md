@@ -30,6 +30,24 @@ The wait for a new cluster asked every node for its report after each event. Tha
 Both runs of the subtraction had it, so their difference kept its noise. Eight runs of one binary spanned 1,550 instructions for each operation. With a look every 100 ms, sixteen spanned 21.
 The table's 21,800 had been a lucky run, and the same code counts 22,240. The limit of 3% is unchanged.
 
+## The replay's count, which rose and varies
+
+One run had `replay instructions` 2.7% above the table's 25,230. Each commit's recordings were then made once, and replayed two or three times.
+
+| Commit | Instructions for an operation |
+| --- | --- |
+| 875c25e1, which wrote the table | 25,049; 25,375 |
+| 9c7ed51e | 25,663; 25,601 |
+| 811ce472 | 25,422; 25,613; 25,344 |
+
+**It varies by chance,** by 1.3% between two replays of one recording by one binary, and by 2.2% with that first run. Most of that is in `runtime.mapaccess1_fast64`, probably for the random seeds of Go's maps.
+That function takes about 2,300 instructions for an operation in both runs of the subtraction, so their difference keeps its noise: from -222 to +103. Which map it is was not looked for.
+
+**Fixes raised it by about 1.4%,** all before 9c7ed51e. Of about 350 instructions, 236 are in `runWithinBudget`, which goes through the debts of all of a step's audited sites. That loop grew by 5%, as did the sites of the step `run`: from 59 to 62, in cdff4dee, which mends transfers after `trust`.
+That commit was found by counting sites, and was not replayed. About 55 more are in the checker's `leave` and `takeUnattested`.
+
+The table now has 25,530, the mean of the last five replays. Only that line was changed, without `-update`. The limit of 3% is unchanged.
+
 ## What it cannot see
 
 A simulated turn takes no time, so batches are those of hosts with time to spare, and the costs of a turn weigh more than at saturation. The simulator's own copies of bytes are counted with the store's.
