@@ -9,7 +9,8 @@ import (
 // A library that resends a pipeline begins at its first command, however long ago that came. So the writes of a pipeline are
 // remembered for as long as it goes on, and one that has met a suspect is refused to its end, also once no write is suspect.
 //
-// Nothing marks that end. A client is taken to go on while it is held up: within a command, or with replies that it does not take.
+// Nothing marks that end. A client is taken to go on while it is held up: within a command, with replies that it does not take,
+// or with commands that wait past their time.
 
 // untaken is more than a client that reads has on its way to it for long.
 const untaken = 64 << 10
@@ -39,7 +40,8 @@ func (c *client) extendSpan(now time.Duration) {
 // tickSpan looks whether the client is held up. Only one that has just sent much is worth a call to the kernel.
 func (c *client) tickSpan(now time.Duration) {
 	sendsMuch := c.piece >= shortPiece && c.heard >= c.proxy.lookedAt
-	if c.isMidway || c.isPaused || c.stream.Queued() > 0 || sendsMuch && !c.isClosed && netio.Undelivered(c.stream) > untaken {
+	isExcused := c.forwarded < len(c.owed) && now >= c.owed[c.forwarded].deadline && now < c.excusedUntil
+	if c.isMidway || c.isPaused || isExcused || c.stream.Queued() > 0 || sendsMuch && !c.isClosed && netio.Undelivered(c.stream) > untaken {
 		c.heldUpAt = now
 	}
 }

@@ -38,9 +38,11 @@ func (c *client) hearMore(sentAt time.Duration) {
 	c.piece = 0
 }
 
+func (c *client) overrunsAt() time.Duration { return c.beganAt + max(c.proxy.Timeout, pipelineTime) }
+
 // hasOverrun reports whether no more of the client's pipeline is run. A login or a transaction is first let to end.
 func (c *client) hasOverrun() bool {
-	return (c.isLongResend() || c.mayDouble && c.proxy.net.Now() >= c.beganAt+max(c.proxy.Timeout, pipelineTime)) &&
+	return (c.isLongResend() || c.mayDouble && c.proxy.net.Now() >= c.overrunsAt()) &&
 		c.login == nil && !c.InMulti
 }
 

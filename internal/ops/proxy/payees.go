@@ -43,6 +43,22 @@ func (c *client) awaitsOtherGroup(q *request) bool {
 	return c.byFarSlot[q.slot] > 0 || slices.ContainsFunc(q.farSlots, func(slot uint16) bool { return c.byOwnSlot[slot] > 0 })
 }
 
+// excuseHeld notes that a group has answered a request. If the client gets that reply now, and its queue is held for
+// a payee, the time of those in the queue begins anew. A library that times a pipeline whole gets no more than for a long one.
+func (c *client) excuseHeld(answered *request) {
+	if answered != c.owed[0] || c.forwarded == len(c.owed) || !c.awaitsOtherGroup(c.owed[c.forwarded]) {
+		return
+	}
+	p := c.proxy
+	from := p.net.Now()
+	if from >= c.deadlineOf(c.owed[c.forwarded]) {
+		return // the proxy has stood still, and the client may have given up
+	} else if c.isTimedWhole {
+		from = min(from, c.overrunsAt())
+	}
+	c.excusedUntil = max(c.excusedUntil, from+p.Timeout)
+}
+
 // failHeld gives up on requests that a stalled group has held for half their time, so that those behind them have the rest.
 func (c *client) failHeld(now time.Duration) {
 	for c.forwarded < len(c.owed) {

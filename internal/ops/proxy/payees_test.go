@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"instep/gateway/respio"
 )
@@ -42,4 +44,50 @@ func TestATransferOfAStalledGroupFailsOnlyTheCommandsForItsPayee(t *testing.T) {
 	}
 	w.pass(timeout)
 	w.expect(c, "+OK", "-"+respio.LeftOpen(errLate), "+OK", "-"+errLate, "-"+respio.ErrTimeout, "+OK")
+}
+
+// chain sends a write, and then pairs of a transfer and a read of its payee. It lets some time pass, in which a reply takes a tick.
+func (w *world) chain(library string, lasts time.Duration) (c *wire, pairs int) {
+	pairs = int(lasts / tickEvery)
+	c = w.connect("client setinfo lib-name " + library + "\nadd f 1\n" + strings.Repeat("fcall give 1 b id 60 a 1\nget a\n", 2*pairs))
+	for range pairs {
+		w.now += tickEvery
+		w.tick()
+		w.work()
+		for _, to := range w.wires {
+			to.deliver()
+		}
+	}
+	return c, 2 * pairs
+}
+
+func TestCommandsThatWaitForTheirClientsTransfersDoNotExpireWhileThoseAreAnswered(t *testing.T) {
+	w := newWorld(t, "")
+	c, pairs := w.chain("redis-py", 4*timeout)
+	w.pass(time.Minute)
+	replies := []string{"+OK", "+OK"}
+	for i := range pairs {
+		replies = append(replies, "+OK", bulk(strings.Repeat("1", i+1)))
+	}
+	w.expect(c, replies...)
+}
+
+func TestAChainOfTransfersEndsInTimeForItsLibrary(t *testing.T) {
+	w := newWorld(t, "")
+	if c, _ := w.chain("go-redis(,go1.24)", pipelineTime+timeout+2*tickEvery); len(c.handler.(*client).owed) > 0 {
+		t.Error("a library that times its pipeline whole still waits")
+	}
+	w = newWorld(t, "")
+	c, _ := w.chain("redis-py", 2*timeout)
+	w.paused[0] = true
+	if w.pass(timeout + 2*tickEvery); len(c.handler.(*client).owed) > 0 {
+		t.Error("a client still waits for a stalled group")
+	}
+}
+
+func TestAWriteBeforeALongChainOfTransfersIsSuspectAfterAKill(t *testing.T) {
+	w := newWorld(t, "")
+	w.chain("ioredis", 2*w.reach())
+	w = w.successor()
+	w.expect(w.connect("add f 1\n"), "-"+errSuspect)
 }

@@ -15,6 +15,7 @@ const shedAfter = time.Second
 type backlog struct {
 	caughtUpAt time.Duration // when it last had little unread
 	// excusedUntil is the earliest deadline of its requests that have not left. While it does not read, their time stands still.
+	// See also excuseHeld.
 	excusedUntil time.Duration
 }
 

@@ -85,6 +85,7 @@ func (q *request) fail(text string) {
 
 // answer gives a request its group's reply, which is in RESP3.
 func (q *request) answer(reply []byte) {
+	q.client.excuseHeld(q)
 	switch mark := reply[0]; {
 	case mark == '-':
 		q.fail(respio.ForCaller(errorText(reply)))
