@@ -16,6 +16,6 @@ The tester's script then gave no surplus, with timeouts of 2 s and of 1 s. Witho
 
 **Tests.** `TestAPipelineThatRedisPyResendsAtItsOwnTimeoutDoesNotRunAgain` and `TestOtherWritesRunBesideALongPipelineOfRedisPy`.
 
-**Cost.** Another caller of redis-py is refused so too, if it opens a connection meanwhile and begins with the same write. Its next pipeline runs.
+**Cost.** Another caller of redis-py is refused so too, if it opens a connection meanwhile and begins [a long pipeline](a-batch-job-gets-other-clients-writes-refused.md) with the same write. Its next pipeline runs.
 
 **Still open.** [A pause between two commands](a-killed-proxy-forgets-a-long-pipeline.md) can pass for the pipeline's end.

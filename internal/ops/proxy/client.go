@@ -101,6 +101,7 @@ func (c *client) Received(in []byte) (used int) {
 	sentAt := c.sentAt(now, len(in))
 	c.extendSpan(now)
 	c.hearMore(sentAt)
+	c.inSight = c.lastPiece + c.piece + len(in)
 	p.watchPredecessors(now)
 	if c.isKnown {
 		c.heard = now
@@ -337,6 +338,7 @@ func (p *proxy) tickClients() {
 			c.isEnding = true
 		}
 		c.refuseOverrun()
+		c.tickSequel()
 		c.advance()
 		if c.heard > p.lookedAt {
 			p.pace = min(p.pace+pacePerClient+time.Duration(max(len(c.owed)-1, 0))*pacePerCommand, slowestPace)

@@ -120,6 +120,9 @@ func (c *client) run(args [][]byte) (taken bool) {
 		own = locals[string(name)]
 		cmd.arity = own.arity
 	}
+	if c.awaitsSequel(cmd.effect, args) {
+		return false
+	}
 	isSuspect := c.mayBeResend(cmd.effect, args)
 	switch {
 	case c.overruns(cmd.effect, isSuspect):

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -8,7 +9,8 @@ import (
 
 // redis-py may have been given a timeout that a long pipeline outlasts. The proxy cannot know that, so it does not cut the pipeline short.
 // But the library then sends all of it again, on a new connection, and may leave the old one open meanwhile.
-// So a connection whose first write is that of such a pipeline is taken for its resend.
+// So a connection whose first write is that of such a pipeline is taken for its resend, if it sends much at once.
+// The library may send that write by itself, so the proxy waits a moment for what follows.
 
 // repacksWithin is how soon it resends a long pipeline that was cut. It first reads the replies that it has, and encodes it again.
 const repacksWithin = time.Minute
@@ -17,6 +19,8 @@ const repacksWithin = time.Minute
 type attempt struct {
 	resendsAnew bool // its library is such a one
 	openedAt    time.Duration
+	inSight     int           // the bytes of its present piece and the one before
+	looksUntil  time.Duration // how long its first write waits for more bytes, or 0
 }
 
 // isUnfinished reports whether the client is in a long pipeline with a write, which a timeout of its own may end.
@@ -55,10 +59,27 @@ func (p *proxy) listOverdue(now time.Duration) {
 	clear(recorded[copy(recorded, slices.AppendSeq(firstWrites, maps.Keys(p.cutUntil))):])
 }
 
-// repeatsOverdue reports whether the first write of the client's connection may begin a resend.
-func (c *client) repeatsOverdue() bool {
+// repeatsOverdue reports whether a write is the first of the client's connection, and that of a pipeline which may be resent.
+func (c *client) repeatsOverdue(hash uint32) bool {
 	p := c.proxy
-	return c.resendsAnew && (p.cutUntil[c.firstWrite] != 0 || slices.ContainsFunc(p.overdue, func(other *client) bool {
-		return other.firstWrite == c.firstWrite && c.openedAt >= other.beganAt+p.Timeout/2
+	return c.wroteAt == 0 && c.resendsAnew && (p.cutUntil[hash|1] != 0 || slices.ContainsFunc(p.overdue, func(other *client) bool {
+		return other.firstWrite == hash|1 && c.openedAt >= other.beganAt+p.Timeout/2
 	}))
+}
+
+// awaitsSequel reports whether it is too early to tell if a command begins a resend.
+func (c *client) awaitsSequel(e effect, args [][]byte) bool {
+	if c.wroteAt != 0 || !c.isKnown || !e.mayDouble() || c.inSight >= shortPiece || !c.repeatsOverdue(hashOf(args)) {
+		return false
+	}
+	c.looksUntil = cmp.Or(c.looksUntil, c.heard+stopQuiet)
+	return c.proxy.lookedAt < c.looksUntil
+}
+
+// tickSequel has the connection deliver a write again, once that has waited in vain.
+func (c *client) tickSequel() {
+	if c.looksUntil != 0 && c.wroteAt == 0 && c.proxy.lookedAt >= c.looksUntil && !c.isClosed {
+		c.isPaused = true // until it advances
+		c.stream.Pause(true)
+	}
 }

@@ -4,9 +4,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"instep/gateway/respio"
 )
 
 const pyName = "client setinfo lib-name redis-py\n"
+
+var longRest = strings.Repeat("add b 2,\n", shortPiece)
 
 // slowPipeline begins one that takes a second, and leaves it within a command.
 func (w *world) slowPipeline() *wire {
@@ -67,9 +71,39 @@ func TestALongPipelineOfRedisPyMayBeResentLateAfterAKillOfTheProxy(t *testing.T)
 	ran := strings.Count(w.stores[0].values["b"], ",")
 	w = w.successor().successor()
 	w.pass(repacksWithin - time.Second)
-	c := w.connect(pyName + "add b 1,\nadd b 2,\n")
+	c := w.connect(pyName + "add b 1,\n" + longRest)
 	w.pass(2 * stopQuiet)
-	if w.expectOnce(ran); strings.Count(string(c.out), "-ERR outcome unknown") != 2 {
-		t.Errorf("the resend got %q", c.out)
+	if w.expectOnce(ran); strings.Count(string(c.out), "-ERR outcome unknown") != 1+shortPiece {
+		t.Errorf("the resend got %.200q", c.out)
+	}
+}
+
+func TestAShortPipelineThatBeginsAsALongOneDidIsNoResend(t *testing.T) {
+	for _, isCut := range []bool{false, true} {
+		w := newWorld(t, "")
+		if long := w.slowPipeline(); isCut {
+			long.sever()
+		}
+		lone, short := w.connect(pyName+"add b 1,\n"), w.connect(pyName+"add b 1,\nadd b 3,\n")
+		w.pass(2 * stopQuiet)
+		w.expect(lone, "+OK", "+OK")
+		w.expect(short, "+OK", "+OK", "+OK")
+	}
+}
+
+func TestAResendIsRefusedThoughItsFirstWriteComesByItself(t *testing.T) {
+	for _, pieces := range [][]string{{"add b 1,\n", longRest}, {strings.Repeat("get a\n", shortPiece), "add b 1,\n"}} {
+		w := newWorld(t, "")
+		w.slowPipeline().sever()
+		ran := strings.Count(w.stores[0].values["b"], ",")
+		c := w.connect(pyName)
+		for _, piece := range pieces {
+			c.send(piece)
+			w.pass(stopQuiet / 2)
+		}
+		w.pass(3 * stopQuiet)
+		if w.expectOnce(ran); !strings.HasSuffix(string(c.out), "-"+respio.LeftOpen(errResent)+"\r\n") {
+			t.Errorf("the resend got %.200q", c.out)
+		}
 	}
 }

@@ -14,13 +14,17 @@ const pipelineTime = 2 * time.Second
 // shortPiece is less than the buffer through which the library writes a pipeline.
 const shortPiece = 2 << 10
 
-const errOverrun = errNotRun + "its pipeline took too long"
+const (
+	errOverrun = errNotRun + "its pipeline took too long"
+	errResent  = errNotRun + "its pipeline repeats a write of one that was interrupted or is under way, so it may be its library's resend"
+)
 
 // pipeline is what a client is sending, if its library is such a one.
 type pipeline struct {
 	isTimedWhole bool
 	beganAt      time.Duration
 	piece        int      // the bytes that have been taken since some last ended with a command
+	lastPiece    int      // those of the piece before
 	mayDouble    bool     // it has a write that a resend would repeat
 	firstWrite   uint32   // the hash of its first write without an id, or 0
 	overrun      []effect // of the commands that are yet to be refused. Their errors would take too much room.
@@ -35,7 +39,7 @@ func (c *client) hearMore(sentAt time.Duration) {
 	} else if len(c.overrun) == 0 && (len(c.owed) == 0 || c.piece < shortPiece) {
 		c.beganAt, c.mayDouble, c.firstWrite = sentAt, false, 0
 	}
-	c.piece = 0
+	c.lastPiece, c.piece = c.piece, 0
 }
 
 func (c *client) overrunsAt() time.Duration { return c.beganAt + max(c.proxy.Timeout, pipelineTime) }
@@ -67,9 +71,13 @@ func (c *client) refuseOverrun() {
 	if len(c.owed) > 0 || c.hasOverrun() && !isSilent {
 		return
 	}
+	refusal := errResent
+	if c.mayDouble && c.refusedFrom == 0 {
+		refusal = errOverrun
+	}
 	for ; len(c.overrun) > 0 && !c.isBehind(); c.overrun = c.overrun[1:] {
 		e := c.proxy.encoder(false)
-		e.Error(c.recode(c.overrun[0], c.overrun[0].denial(errOverrun)))
+		e.Error(c.recode(c.overrun[0], c.overrun[0].denial(refusal)))
 		c.stream.Write(e.Buf)
 	}
 	if isSilent && c.isAtRest() && !c.isPaused {

@@ -67,6 +67,7 @@ func (p *proxy) watchPredecessors(now time.Duration) {
 			p.succeed(old.recentWrites)
 		case old.ticks != old.seenTicks:
 			old.seenTicks, old.seenAt, old.isStalled = old.ticks, now, false
+			p.expectPipelines(old.recentWrites)
 		case !old.isStalled && now >= old.seenAt+tickEvery+p.Timeout:
 			old.isStalled = true
 			p.succeed(old.recentWrites)
@@ -83,6 +84,11 @@ func (p *proxy) watchPredecessors(now time.Duration) {
 // succeed expects the resends of the clients of a proxy that was interrupted.
 func (p *proxy) succeed(record *recentWrites) {
 	p.inherit(record, record.oldest(p.reach()))
+	p.expectPipelines(record)
+}
+
+// expectPipelines expects the resends of another proxy's long pipelines, which a timeout of their own may end even if that lives.
+func (p *proxy) expectPipelines(record *recentWrites) {
 	for _, hash := range record.firstWrites {
 		if hash != 0 {
 			p.noteCut(hash)

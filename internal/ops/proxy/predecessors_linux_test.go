@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,4 +69,25 @@ func TestTheSuspectsOfAProxyThatStopsPassToTheNext(t *testing.T) {
 	killed.warm()
 	w, _ := overlap(t, killed.successor())
 	w.expect(w.connect("add b 0\nadd b 7\n"), "-"+errSuspect, "+OK")
+}
+
+func TestALongPipelineOfAProxyThatStopsInOrderDoesNotRunAgainAtTheNext(t *testing.T) {
+	for _, overlaps := range []bool{true, false} {
+		old := newWorld(t, "")
+		long := old.slowPipeline()
+		var w *world
+		if overlaps {
+			w, _ = overlap(t, old)
+		} else {
+			old.expect(old.connect("add b 7\n"), "+OK")
+			long.sever()
+			old.stopInOrder()
+			w = newWorld(t, "", func(w *world) { w.stores, w.dir = old.stores, old.dir })
+		}
+		ran := strings.Count(w.stores[0].values["b"], ",")
+		w.connect(pyName + "add b 1,\n" + longRest)
+		w.expect(w.connect("add b 7\n"), "+OK")
+		w.pass(2 * stopQuiet)
+		w.expectOnce(ran)
+	}
 }

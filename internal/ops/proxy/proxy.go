@@ -112,13 +112,17 @@ func Run(ctx context.Context, front, back netio.Net, o Options) error {
 	return errors.Join(p.failure, p.end())
 }
 
-// end leaves the record of recent writes behind only if some are suspect.
+// end leaves the record of recent writes behind only if some are suspect, or a cut pipeline may be resent.
 func (p *proxy) end() error {
 	recent := p.recent
-	if p.recent = nil; recent == nil {
+	if recent == nil {
 		return nil
 	}
-	err := recent.close(p.suspectUntil != 0)
+	p.listOverdue(p.net.Now())
+	if p.recent = nil; p.suspectUntil == 0 && len(p.cutUntil) > 0 {
+		clear(recent.cells[:])
+	}
+	err := recent.close(p.suspectUntil != 0 || len(p.cutUntil) > 0)
 	for _, old := range p.predecessors {
 		err = errors.Join(err, old.close(true))
 	}

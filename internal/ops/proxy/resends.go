@@ -116,7 +116,7 @@ func (c *client) mayBeResend(e effect, args [][]byte) bool {
 	hash := hashOf(args)
 	c.firstWrite = cmp.Or(c.firstWrite, hash|1)
 	isSuspect := c.proxy.recent.note(hash, c.proxy.reach())
-	if c.wroteAt == 0 && c.repeatsOverdue() {
+	if c.inSight >= shortPiece && c.repeatsOverdue(hash) {
 		c.refusedFrom = c.heard
 	} else if isSuspect && c.refusedFrom == 0 {
 		c.refusedFrom = c.heard + pipelineTime
