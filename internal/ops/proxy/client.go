@@ -40,6 +40,7 @@ type client struct {
 	backlog
 	pipeline
 	span
+	ownWrites
 	attempt
 	slotsInUse
 	proxy  *proxy
@@ -326,6 +327,7 @@ func (p *proxy) tickClients() {
 	p.clients = slices.DeleteFunc(p.clients, func(c *client) bool {
 		c.tickBacklog(now)
 		c.tickSpan(now)
+		c.trimOwnWrites(now)
 		for len(c.owed) > 0 && now >= c.deadlineOf(c.owed[0]) {
 			if c.isPaused {
 				c.overdueUntil = now + p.Timeout

@@ -19,6 +19,7 @@ const untaken = 64 << 10
 type span struct {
 	startedAt time.Duration
 	heldUpAt  time.Duration // 0 if it has not been
+	wasStuck  bool          // it was held up long after its last bytes
 	// refusedFrom is when all its writes are taken for resent ones, if it has had one that may be; or 0.
 	refusedFrom time.Duration
 }

@@ -123,3 +123,19 @@ func TestAStreamOfCallsThatWasTakenForALongResendIsServedAgain(t *testing.T) {
 		t.Errorf("%d calls got %q", calls+1, got)
 	}
 }
+
+func TestAClientThatDoesNotReadKeepsOnlyItsOwnWritesOnRecord(t *testing.T) {
+	for _, writes := range []int{1, mostOwnWrites + 1} {
+		w := newWorld(t, "")
+		stuck := w.connect("add b 1,\n" + strings.Repeat("raise b ERR\n", writes-1))
+		stuck.isSlow = true
+		w.pass(time.Second)
+		w.expect(w.connect("add a 1\n"), "+OK")
+		w.pass(time.Minute)
+		w = w.successor()
+		w.expect(w.connect("add b 1,\n"), "-"+errSuspect)
+		if writes == 1 {
+			w.expect(w.connect("add a 1\n"), "+OK")
+		}
+	}
+}

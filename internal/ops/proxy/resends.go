@@ -27,6 +27,7 @@ type suspicion struct {
 	predecessors []*predecessor
 	cutUntil     map[uint32]time.Duration // by the first write of a pipeline that was cut, how long its resend is expected
 	overdue      []*client
+	renewsAt     time.Duration // see renewStuck
 	suspectUntil time.Duration // 0 if no write is suspect
 	// The proxy last stood still between these times.
 	stalledAt, wokeAt time.Duration
@@ -41,7 +42,9 @@ func (p *proxy) reach() time.Duration { return longestPipeline + p.Timeout }
 func (p *proxy) recordTime(now time.Duration) {
 	from := now
 	for _, c := range p.clients {
-		from = min(from, c.mayResendFrom(now))
+		if !c.keepsOwnWrites() {
+			from = min(from, c.mayResendFrom(now))
+		}
 	}
 	p.recent.setTime(from, now)
 }
@@ -75,9 +78,10 @@ func (p *proxy) tickSuspicion(now time.Duration) {
 	p.listOverdue(now)
 	p.watchHangUps(now)
 	if p.suspectUntil != 0 && now >= p.suspectUntil {
-		p.suspectUntil = 0
+		p.suspectUntil, p.renewsAt = 0, 0
 		p.recent.acquit()
 	}
+	p.renewStuck(now)
 	p.recordTime(now)
 }
 
@@ -122,6 +126,7 @@ func (c *client) mayBeResend(e effect, args [][]byte) bool {
 		c.refusedFrom = c.heard + pipelineTime
 	}
 	c.wroteAt = c.heard
+	c.noteOwnWrite(hash)
 	return isSuspect || c.isLongResend()
 }
 
