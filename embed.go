@@ -4,7 +4,7 @@ package instep
 import "embed"
 
 // Version is the release. CHANGELOG.md has a section for it.
-const Version = "0.5.0"
+const Version = "0.6.0"
 
 // Files has the module's go.mod and go.sum, the source of all that a node is linked with, and the bundled designs.
 //
