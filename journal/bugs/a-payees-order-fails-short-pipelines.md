@@ -11,4 +11,6 @@ go-redis times a pipeline whole, and gets no more than its 2 s and `--timeout`. 
 
 **Tests.** `TestCommandsThatWaitForTheirClientsTransfersDoNotExpireWhileThoseAreAnswered`, `TestAChainOfTransfersEndsInTimeForItsLibrary` and `TestAWriteBeforeALongChainOfTransfersIsSuspectAfterAKill`.
 
+That fix [made two libraries resend](a-long-chain-of-transfers-is-resent.md), and was narrowed.
+
 **Cost.** The pairs still run one at a time. Letting independent commands pass would need a queue for each group, and was not tried.

@@ -44,16 +44,19 @@ func (c *client) awaitsOtherGroup(q *request) bool {
 }
 
 // excuseHeld notes that a group has answered a request. If the client gets that reply now, and its queue is held for
-// a payee, the time of those in the queue begins anew. A library that times a pipeline whole gets no more than for a long one.
+// a payee, the time of those in the queue begins anew. A library that may time a pipeline whole gets no more than for a long one.
+// A queue that may fill gets nothing: the proxy would read slowly, and a library resends when its write times out.
 func (c *client) excuseHeld(answered *request) {
 	if answered != c.owed[0] || c.forwarded == len(c.owed) || !c.awaitsOtherGroup(c.owed[c.forwarded]) {
+		return
+	} else if len(c.owed) >= maxOwed/2 || c.pending >= maxPending/2 {
 		return
 	}
 	p := c.proxy
 	from := p.net.Now()
 	if from >= c.deadlineOf(c.owed[c.forwarded]) {
 		return // the proxy has stood still, and the client may have given up
-	} else if c.isTimedWhole {
+	} else if isNamed := c.raisesErrors || c.isPHP; c.isTimedWhole || !isNamed {
 		from = min(from, c.overrunsAt())
 	}
 	c.excusedUntil = max(c.excusedUntil, from+p.Timeout)

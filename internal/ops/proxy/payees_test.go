@@ -46,19 +46,32 @@ func TestATransferOfAStalledGroupFailsOnlyTheCommandsForItsPayee(t *testing.T) {
 	w.expect(c, "+OK", "-"+respio.LeftOpen(errLate), "+OK", "-"+errLate, "-"+respio.ErrTimeout, "+OK")
 }
 
-// chain sends a write, and then pairs of a transfer and a read of its payee. It lets some time pass, in which a reply takes a tick.
+// chainLink is a transfer and a read of its payee.
+const chainLink = "fcall give 1 b id 60 a 1\nget a\n"
+
+// chain sends a write, and then such pairs, for a library or for none. It lets some time pass.
 func (w *world) chain(library string, lasts time.Duration) (c *wire, pairs int) {
 	pairs = int(lasts / tickEvery)
-	c = w.connect("client setinfo lib-name " + library + "\nadd f 1\n" + strings.Repeat("fcall give 1 b id 60 a 1\nget a\n", 2*pairs))
-	for range pairs {
+	greeting := "client setinfo lib-name " + library
+	if library == "" {
+		greeting = "ping"
+	}
+	c = w.connect(greeting + "\nadd f 1\n" + strings.Repeat(chainLink, 2*pairs))
+	w.answerSlowly(c, pairs)
+	return c, 2 * pairs
+}
+
+// answerSlowly lets ticks pass, of which each reply takes one.
+func (w *world) answerSlowly(c *wire, ticks int) {
+	for range ticks {
 		w.now += tickEvery
 		w.tick()
+		c.deliver()
 		w.work()
 		for _, to := range w.wires {
 			to.deliver()
 		}
 	}
-	return c, 2 * pairs
 }
 
 func TestCommandsThatWaitForTheirClientsTransfersDoNotExpireWhileThoseAreAnswered(t *testing.T) {
@@ -90,4 +103,20 @@ func TestAWriteBeforeALongChainOfTransfersIsSuspectAfterAKill(t *testing.T) {
 	w.chain("ioredis", 2*w.reach())
 	w = w.successor()
 	w.expect(w.connect("add f 1\n"), "-"+errSuspect)
+}
+
+func TestAChainOfTransfersEndsInTimeForAClientThatNamesNoLibrary(t *testing.T) {
+	w := newWorld(t, "")
+	if c, _ := w.chain("", pipelineTime+timeout+2*tickEvery); len(c.handler.(*client).owed) > 0 {
+		t.Error("it still waits, though it may time its pipeline whole")
+	}
+}
+
+// A library whose write blocks for its timeout sends the pipeline again.
+func TestAChainOfTransfersThatFillsTheQueueIsReadInTime(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.connect("client setinfo lib-name redis-rb\n" + strings.Repeat(chainLink, maxOwed))
+	if w.answerSlowly(c, int(timeout/tickEvery)+2); len(c.in) > 0 {
+		t.Errorf("after the timeout, %d bytes of the pipeline are unread", len(c.in))
+	}
 }
