@@ -11,6 +11,7 @@ An entry is as of the time when it was written. [The manual](../docs/README.md) 
 - [Suspicions about restores and slow disks that did not show](suspicions-of-restores-and-slow-disks.md)
 - [An outside test of seals, and of settings while a machine is dead](testing-seals-and-settings.md)
 - [Tests that changed with the fixes after 0.5.0](tests-after-0.5.0.md)
+- [The last check of 0.6.0, and what its fixes cost](last-check-of-0.6.0.md)
 
 ## The language and its meaning
 

@@ -32,22 +32,34 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [An old disk that no copy went beyond passed as a lost tail](an-old-disk-looks-like-a-power-cut.md)
 - [ioredis can reorder a pipeline that is redirected](ioredis-reorders-a-redirected-pipeline.md)
 - [Flushes of over a second left writes unknown, and made elections long](slow-flushes-leave-writes-unknown.md)
-- [A departed machine's cluster file could enrol for every later secret](a-departed-machines-file-enrols-for-later-secrets.md)
 - [The repeat of a forgotten transfer gets `NOFUNDS`](a-forgotten-transfers-repeat-gets-nofunds.md)
-- [`check` passes a client that branches on a late message and then reads the same mailbox](a-late-verdict-in-a-shared-inbox-books-a-fraud.md)
-- [One queued debit makes a healthy store refuse its payer's readers](a-queued-debit-starves-its-payers-readers.md)
 - [A resent pipeline read its own later write](a-resent-pipeline-with-ids-reads-its-later-writes.md)
 - [A clock that sways ends a lifetime early](a-swaying-clock-ends-a-lifetime-early.md)
-- [`check` passes a client that reads a used answer again with `CHOOSE`](a-used-answer-in-a-growing-set-passes.md)
 - [A write of unknown outcome could land behind its client's command for another group](a-write-of-unknown-outcome-lands-behind-one-for-another-group.md)
 - [A copy of a folder that only earlier releases have run in passes for the original](an-unmarked-copy-passes-for-the-original.md)
 - [An upgrade that added `SetOp` and `SetAllOp` lost confirmed writes](an-upgrade-that-adds-setop-loses-confirmed-sets.md)
 - [`check` refuses some right clients that number their requests](numbered-clients-are-refused-as-late.md)
 - [One `TIME` closes the way back to 0.4.0](one-time-command-closes-the-way-back-to-0-4-0.md)
 - [Replaced machines that return as a majority confirm writes](replaced-machines-return-as-a-majority.md)
-- [`Try` misses an error in a plain part of `||` that follows a macro](try-misses-a-plain-part-behind-a-macro.md)
-- [`build` refuses a `Try` over several macros in one `||` as too large](try-over-several-macros-explodes-the-build.md)
 - [Copies of logs filled the disk, and the store refused writes](copies-of-logs-fill-the-disk-and-stop-writes.md)
+- [`check` passes a client that finds another number and confirms all the same](a-client-that-confirms-after-a-drop-passes.md)
+- [A copy from just before a power cut passed for the latest](a-copy-from-just-before-a-power-cut-passes-for-the-latest.md)
+- [`check` refuses a client that acknowledges the late answers which it drains](a-draining-client-that-acknowledges-is-refused.md)
+- [A killed proxy forgot the early writes of a long pipeline](a-killed-proxy-forgets-a-long-pipeline.md)
+- [A moved node's old address answered for another group](a-moved-nodes-old-address-answers-for-another-group.md)
+- [After a failover, a reader of a locked payer holds up its covered debits](a-new-leader-does-not-know-a-stuck-payer.md)
+- [A machine that was paused or cut off took an ended password](a-paused-machine-takes-an-ended-password.md)
+- [A request to a slow node can wait 30 s](a-request-to-a-slow-node-waits-30-seconds.md)
+- [A reversal during a restore left alarms in a design that lacks their op](a-reversal-during-a-restore-strands-its-alarms.md)
+- [`check` passes a client that finds a used answer with `\E`](a-search-of-a-growing-set-finds-a-used-answer.md)
+- [A node refuses some writes of go-redis's `AutoPipeline`](autopipeline-gets-writes-refused.md)
+- [`load` misses a read that is stale by less than a write's latency](load-misses-a-slightly-stale-read.md)
+- [Slow commits slow the removal of expired keys](slow-commits-slow-the-removal-of-expired-keys.md)
+- [Three intact machines of five do not serve after clean stops](three-of-five-do-not-serve-after-clean-stops.md)
+- [`verify` can name the step after the first bad one](verify-can-name-the-step-after-the-bad-one.md)
+- [`verify` judges invariants in one order of concurrent events](verify-judges-one-order-of-concurrent-events.md)
+- [A disk from before a reversal stays out](a-disk-from-before-a-reversal-stays-out.md)
+- [A folder that has missed an upgrade waits long for its refusal](a-stale-folder-waits-for-its-refusal.md)
 
 ## Limits that no fix can remove
 
@@ -59,6 +71,27 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
+- [A departed machine's cluster file could enrol for every later secret](a-departed-machines-file-enrols-for-later-secrets.md)
+- [`check` passes a client that branches on a late message and then reads the same mailbox](a-late-verdict-in-a-shared-inbox-books-a-fraud.md)
+- [One queued debit made a healthy store refuse its payer's readers](a-queued-debit-starves-its-payers-readers.md)
+- [`check` passes a client that reads a used answer again with `CHOOSE`](a-used-answer-in-a-growing-set-passes.md)
+- [`Try` missed an error in a plain part of `||` that follows a macro](try-misses-a-plain-part-behind-a-macro.md)
+- [`build` refused a `Try` over several macros in one `||` as too large](try-over-several-macros-explodes-the-build.md)
+- [A batch job got other clients' increments refused](a-batch-job-gets-other-clients-writes-refused.md)
+- [`check` passes a client that takes a late refusal for its own](a-late-refusal-passes-as-a-timeout.md)
+- [The order for payees made short pipelines time out](a-payees-order-fails-short-pipelines.md)
+- [A resend that was refused behind a read denied a write that had run](a-refused-resend-denies-a-write-that-ran.md)
+- [`check` takes any search of kept messages for a drop](a-search-of-kept-messages-excuses-a-late-one.md)
+- [A proxy that stopped removed the next one's record of writes](a-stopping-proxy-removes-the-next-ones-record.md)
+- [A machine whose whole disk went back never took the new version](an-old-disk-never-takes-the-version.md)
+- [An upgrade that overlapped a resize said that nodes were down](an-upgrade-calls-moved-nodes-down.md)
+- [`chaos` on the bank could end without one valid `VOID`](chaos-seldom-voids-a-hold.md)
+- [`check` takes twice as long with each `if` in a client's step](ifs-in-a-client-explode-the-check.md)
+- [One client that did not read made most writes suspect after a kill of the proxy](one-stuck-reader-makes-every-write-suspect.md)
+- [redis-py's asyncio client sent a long pipeline four times through the proxy](redis-py-resends-a-pipeline-at-its-timeout.md)
+- [An orderly restart of the proxy let a long pipeline run twice](sigterm-forgets-a-cut-pipeline.md)
+- [`status` said "lost tails" after a kill that lost nothing](status-calls-a-restarted-hosts-tail-lost.md)
 - [The library's gate found a planted stalled snapshot by luck](the-gate-found-a-stalled-snapshot-by-luck.md)
 - [On XFS, a copy that was made after a power cut passed for the latest](a-copy-made-after-a-power-cut-on-xfs-passes-for-the-latest.md)
 - [One dead machine kept a planned cluster from being founded](a-dead-machine-blocks-the-founding.md)
@@ -106,7 +139,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [`build` passed a message that writes in another slot](a-message-that-writes-in-another-slot-passes-the-gate.md)
 - [A move forgot that a lone node had gone back](a-move-forgets-that-a-lone-node-went-back.md)
 - [A new timed command is called an edit](a-new-timed-command-is-called-an-edit.md)
-- [A machine that was paused or cut off took an ended password](a-paused-machine-takes-an-ended-password.md)
 - [A pipeline's later debit passes a resent transfer that is queued](a-pipeline-passes-its-resent-queued-transfer.md)
 - [A proxy that was paused through a resize lost the cluster](a-proxy-that-is-paused-through-a-resize-loses-the-cluster.md)
 - [A queued debit takes other clients' covered debits into the queue](a-queued-debit-holds-other-clients-covered-ones.md)
@@ -164,7 +196,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [A client's node made up payments](a-client-node-makes-up-requests-behind-an-await.md)
 - [A client's large initial range left a run unjudged](a-clients-large-initial-range-leaves-all-unjudged.md)
 - [A clogged proxy denied a `ONCE` that had run](a-clogged-proxy-denies-a-once-that-has-run.md)
-- [A copy from just before a power cut passed for the latest](a-copy-from-just-before-a-power-cut-passes-for-the-latest.md)
 - [A daily limit passed `build` without `TimedOps`](a-daily-limit-passes-without-timed-ops.md)
 - [A dead machine switched the new invariant of an upgrade off](a-dead-machine-switches-an-upgrades-new-invariant-off.md)
 - [A death during a resize left two refusals that named each other](a-death-during-a-resize-leaves-two-refusals-that-name-each-other.md)
@@ -188,7 +219,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [A machine whose disk hung was never repaired](a-machine-with-a-hung-disk-is-never-repaired.md)
 - [A message pays into a key that has expired](a-message-pays-into-a-key-that-has-expired.md)
 - [A move to an equal disk halved its room, and stopped writes](a-move-to-an-equal-disk-halves-its-room-and-stops-writes.md)
-- [A moved node's old address answered for another group](a-moved-nodes-old-address-answers-for-another-group.md)
 - [After a power cut during its move, a node's old disk served beside it](a-moved-nodes-old-disk-serves-beside-it.md)
 - [A new answer that hides an old one is no edit](a-new-answer-that-hides-an-old-one-is-no-edit.md)
 - [A new instance on a single node takes another's data](a-new-instance-on-a-single-node-takes-anothers-data.md)
