@@ -60,6 +60,8 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [`verify` judges invariants in one order of concurrent events](verify-judges-one-order-of-concurrent-events.md)
 - [A disk from before a reversal stays out](a-disk-from-before-a-reversal-stays-out.md)
 - [A folder that has missed an upgrade waits long for its refusal](a-stale-folder-waits-for-its-refusal.md)
+- [A batch job got other clients' increments refused](a-batch-job-gets-other-clients-writes-refused.md)
+- [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
 
 ## Limits that no fix can remove
 
@@ -71,14 +73,12 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
-- [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
 - [A departed machine's cluster file could enrol for every later secret](a-departed-machines-file-enrols-for-later-secrets.md)
 - [`check` passes a client that branches on a late message and then reads the same mailbox](a-late-verdict-in-a-shared-inbox-books-a-fraud.md)
 - [One queued debit made a healthy store refuse its payer's readers](a-queued-debit-starves-its-payers-readers.md)
 - [`check` passes a client that reads a used answer again with `CHOOSE`](a-used-answer-in-a-growing-set-passes.md)
 - [`Try` missed an error in a plain part of `||` that follows a macro](try-misses-a-plain-part-behind-a-macro.md)
 - [`build` refused a `Try` over several macros in one `||` as too large](try-over-several-macros-explodes-the-build.md)
-- [A batch job got other clients' increments refused](a-batch-job-gets-other-clients-writes-refused.md)
 - [`check` passes a client that takes a late refusal for its own](a-late-refusal-passes-as-a-timeout.md)
 - [The order for payees made short pipelines time out](a-payees-order-fails-short-pipelines.md)
 - [A resend that was refused behind a read denied a write that had run](a-refused-resend-denies-a-write-that-ran.md)

@@ -11,4 +11,5 @@
 **Tests.** `TestAShortPipelineThatBeginsAsALongOneDidIsNoResend` and `TestAResendIsRefusedThoughItsFirstWriteComesByItself`.
 The resend in `TestALongPipelineOfRedisPyMayBeResentLateAfterAKillOfTheProxy` had two commands, and is now long.
 
-**Cost.** Such a lone write takes 0.1 s longer. Another long pipeline that begins with the same write is still refused.
+**Cost.** Such a lone write takes 0.1 s longer. Another long pipeline that begins with the same write is still refused. So is a first write that follows 2 KiB of reads, as a second tester (a model) found.
+That tester also judged the changed test less strict: a resend of under 2 KiB is no longer refused, which is the new rule.

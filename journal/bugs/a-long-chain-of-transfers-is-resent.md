@@ -8,8 +8,13 @@
 
 **Fix.** A client that names no library gets no more time than go-redis. No client gets any while its queue is half full, so the proxy goes on reading within `--timeout`. Both scripts then left the counter at 1, in one run each.
 
+**A third way,** which the same tester found next: such a chain outlasted the 21 s that the proxy allows after SIGTERM, and was cut and resent. A proxy that stops now gives no more time.
+
 **Dropped.** Going by whether the proxy has stopped reading. That changes with each reply, so some would still have restarted the time.
 
 **Cost.** The rest of such a pipeline gets errors.
 
-**Tests.** `TestAChainOfTransfersEndsInTimeForAClientThatNamesNoLibrary`, `TestAChainOfTransfersThatFillsTheQueueIsReadInTime`.
+**Left.** A named library's shared connection that sends such pairs faster than they run builds a queue, in which the tester's unrelated `GET` waited 40 s. That was before the limit on the queue.
+One limit of 2 s for all clients would be simpler, but fails 1,000 pairs on a busy machine.
+
+**Tests.** `TestAChainOfTransfersEndsInTimeForAClientThatNamesNoLibrary`, `TestAChainOfTransfersThatFillsTheQueueIsReadInTime`, `TestAProxyThatStopsEndsAChainOfTransfersInTime`.

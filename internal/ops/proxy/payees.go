@@ -46,10 +46,11 @@ func (c *client) awaitsOtherGroup(q *request) bool {
 // excuseHeld notes that a group has answered a request. If the client gets that reply now, and its queue is held for
 // a payee, the time of those in the queue begins anew. A library that may time a pipeline whole gets no more than for a long one.
 // A queue that may fill gets nothing: the proxy would read slowly, and a library resends when its write times out.
+// Nor does any while the proxy stops, which must answer all before it ends the connection.
 func (c *client) excuseHeld(answered *request) {
 	if answered != c.owed[0] || c.forwarded == len(c.owed) || !c.awaitsOtherGroup(c.owed[c.forwarded]) {
 		return
-	} else if len(c.owed) >= maxOwed/2 || c.pending >= maxPending/2 {
+	} else if len(c.owed) >= maxOwed/2 || c.pending >= maxPending/2 || c.proxy.isStopping {
 		return
 	}
 	p := c.proxy

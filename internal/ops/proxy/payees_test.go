@@ -120,3 +120,12 @@ func TestAChainOfTransfersThatFillsTheQueueIsReadInTime(t *testing.T) {
 		t.Errorf("after the timeout, %d bytes of the pipeline are unread", len(c.in))
 	}
 }
+
+func TestAProxyThatStopsEndsAChainOfTransfersInTime(t *testing.T) {
+	w := newWorld(t, "")
+	c, _ := w.chain("redis-py", 4*timeout)
+	w.stop()
+	if w.answerSlowly(c, int(timeout/tickEvery)+2); len(c.handler.(*client).owed) > 0 {
+		t.Error("the client still waits, and may be cut off before its last reply")
+	}
+}
