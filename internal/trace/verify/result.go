@@ -63,6 +63,8 @@ type Result struct {
 	// Unavailable lists the hosts from which a follower gets nothing, and Awaited those for which it holds the
 	// others back.
 	Unavailable, Awaited []int `json:"-"`
+	// LastCut is the clock up to which the logs have been replayed. Clock stays before it while a read or an invariant awaits more log.
+	LastCut uint64 `json:"-"`
 	// UnreadAfter has the hosts without which the check went on to Clock, and the clock up to which it has read each.
 	// Those that had stopped are among them.
 	UnreadAfter map[int]uint64 `json:"-"`

@@ -45,7 +45,7 @@ func (r *run) conclude(logs *feed.Reader, failed bool) (*Result, error) {
 func (r *run) verdict() *Result {
 	result := &Result{
 		Result: Pass, Gaps: []Gap{}, LostTails: []LostTail{}, Invariants: r.Invariants,
-		Clock: r.clock, Latest: r.latest, Seconds: r.now.Sub(r.began).Seconds(), Pins: map[int]mirror.Pin{},
+		Clock: r.clock, LastCut: r.clock, Latest: r.latest, Seconds: r.now.Sub(r.began).Seconds(), Pins: map[int]mirror.Pin{},
 		Held: map[int]mirror.Pin{}, UnreadAfter: map[int]uint64{}, Letters: r.letters(), FirstBad: r.invented,
 	}
 	for _, h := range r.hosts {

@@ -290,6 +290,7 @@ func (d *duty) adopt(u *update) {
 	}
 	u.explainSilence(d.share, d.keeper.IsUnreachable)
 	d.keeper.Pin(u.Needed(), u.Until)
+	d.keeper.Pass(u.LastCut)
 	// A new worker replays some of what had been checked, which is no step back.
 	if u.Result != verdict.Fail && u.Until.Before(d.report.Until) {
 		d.report.Problem = u.Problem

@@ -28,6 +28,8 @@ type update struct {
 	LastGap string `json:"last_gap,omitempty"`
 	Awaited []int  `json:"awaited,omitempty"` // the hosts whose logs it waits for
 	Silent  []int  `json:"silent,omitempty"`  // the hosts of which the copies bring nothing for now
+	// LastCut is the clock after which it needs more log, or 0. That may be long after Until.
+	LastCut uint64 `json:"last_cut,omitempty"`
 	// Overlooked counts the gaps that no other check can close, since they are what other checks have missed.
 	Overlooked int `json:"overlooked,omitempty"`
 }
@@ -141,6 +143,7 @@ func (w *worker) describe(result *verify.Result) update {
 	}
 	if !u.lacksMost(w.share) && result.Clock > 0 {
 		w.until = time.UnixMicro(int64(result.Clock))
+		u.LastCut = result.LastCut
 	}
 	u.Hosts = w.share.Hosts
 	u.Until = w.until

@@ -20,6 +20,13 @@ func (c *Copier) Allow(bytes int64, pressure Pressure) {
 	c.pressure = pressure
 }
 
+// Pass notes the last cut of the check that reads this copy. That may need what follows before it can judge what came before.
+func (c *Copier) Pass(cut uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.passed = max(c.passed, cut)
+}
+
 // mayFetch is the size of the checkpoints that may be on their way. Size counts them only once they are whole.
 func (c *Copier) mayFetch() int64 {
 	c.mu.Lock()

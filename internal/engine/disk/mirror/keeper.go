@@ -160,6 +160,13 @@ func (k *Keeper) Pin(pins map[int]Pin, judged time.Time) {
 	}
 }
 
+// Pass is Copier.Pass for each host.
+func (k *Keeper) Pass(cut uint64) {
+	for _, copier := range k.copiers {
+		copier.Pass(cut)
+	}
+}
+
 // Release is Copier.Release for each host. Any goroutine may call it.
 func (k *Keeper) Release(pins map[int]Pin) {
 	for host, copier := range k.copiers {

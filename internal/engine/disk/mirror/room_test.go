@@ -135,6 +135,45 @@ func TestAPausedCopyThatHasShedItsBasesBeginsAgainForANewCheck(t *testing.T) {
 	}
 }
 
+// A check that has replayed a dropped part may be unable to judge some of it before it has the next.
+func TestACopyAfterADroppedPartGoesOnOnceTheCheckHasReadThat(t *testing.T) {
+	h, k := pair(t, 8*retain)
+	h.write(1<<20, k.check)
+	judged := k.parts()[0].End.Clock
+	h.write(1<<20, k.pump)
+	k.hangUp(false)
+	h.write(9 * retain)
+
+	k.pressure, k.pipe = mirror.Short, new(pipe)
+	k.Allow(retain/2, mirror.Short)
+	stream, grant, err := h.source.Subscribe(k.Request(), k.pipe)
+	must(t, err)
+	k.stream = stream
+	must(t, k.Begin(grant))
+	must(t, k.Upkeep(mirror.Files(h.cluster), nil, mirror.Short))
+	listed, err := mirror.Parts(mirror.Files(k.cluster), 0, h.id)
+	must(t, err)
+	dropped, err := listed[0].Status()
+	must(t, err)
+
+	k.Prepare()
+	k.Pin(k.Released(), judged)
+	if k.Pass(judged); dropped.State != mirror.Dropped || !k.Paused() {
+		t.Fatalf("the copy is to wait until the check is through the part before it: %+v", dropped)
+	}
+	if k.Pass(dropped.End.Clock); k.Paused() {
+		t.Fatal("the copy and its check wait for each other")
+	}
+	for isLive := false; !isLive && !k.Paused(); k.receive() {
+		isLive, err = stream.CatchUp()
+		must(t, err)
+	}
+	must(t, k.Upkeep(mirror.Files(h.cluster), nil, mirror.Short))
+	if part := k.parts()[1]; !part.startsAt(part.End.Position) {
+		t.Errorf("the check cannot go on in the next part: %+v", part.Status)
+	}
+}
+
 func TestCopiesBeyondTheirBudgetTakeNoMore(t *testing.T) {
 	h, k := pair(t, 0)
 	k.pressure = mirror.Short
