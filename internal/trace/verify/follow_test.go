@@ -355,6 +355,23 @@ func TestAForcedDeletionIsAGapFromTheLastCheckedEvent(t *testing.T) {
 	})
 }
 
+// That is how its keeper learns that the next part must not pause.
+func TestAFollowerThatAwaitsThePartAfterADeletionHasItsLastCutThere(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "restarts")
+	k := keeperOf(r, 1)
+	end := r.clockAt(1, 0.1)
+	k.add(r, 1, end, mirror.Dropped).set(wasBehind)
+	r.trim(1)
+	k.add(r, 1, whole, mirror.Behind).set(func(s *mirror.Status) { s.Lacking = true })
+	r.followUntil(k.alone(r), defaults, func(sofar *verify.Result) bool {
+		if sofar.LastCut > end {
+			t.Errorf("the last cut is at %d, and the log that can be read ends at %d", sofar.LastCut, end)
+		}
+		return sofar.LastCut >= end
+	})
+}
+
 func TestCheckpointsAreComparedWheneverTheyCome(t *testing.T) {
 	t.Parallel()
 	for _, isForged := range []bool{false, true} {

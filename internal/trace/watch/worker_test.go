@@ -29,3 +29,16 @@ func TestASilentHostsTailIsNotCalledLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerTellsItsLastCutWhileItsVerdictStaysBehind(t *testing.T) {
+	w := &worker{share: verdict.Share{Hosts: []int{0, 1, 2}}}
+	result := &verify.Result{Result: verify.Gaps, Events: 7, Clock: 1_000_000, LastCut: 9_000_000}
+	if u := w.describe(result); u.LastCut != result.LastCut || u.Until.UnixMicro() != int64(result.Clock) {
+		t.Errorf("the last cut is %d, and the verdict goes up to %v", u.LastCut, u.Until)
+	}
+	// Without most of the hosts, a cut says nothing of how far their copies are ahead.
+	result.Unavailable = []int{0, 1}
+	if u := w.describe(result); u.LastCut != 0 {
+		t.Errorf("the last cut is %d", u.LastCut)
+	}
+}
