@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
+	"instep/internal/selftest/known"
 	"instep/internal/trace/feed"
 	"instep/internal/trace/verify"
 )
@@ -355,21 +357,39 @@ func TestAForcedDeletionIsAGapFromTheLastCheckedEvent(t *testing.T) {
 	})
 }
 
-// That is how its keeper learns that the next part must not pause.
-func TestAFollowerThatAwaitsThePartAfterADeletionHasItsLastCutThere(t *testing.T) {
-	t.Parallel()
+// awaitBases follows a run until host 1's dropped part ends, at a clock. Its next part lacks bases. It gives the report of that moment.
+func awaitBases(t *testing.T) (report *verify.Result, end uint64) {
 	r := simulate(t, "restarts")
 	k := keeperOf(r, 1)
-	end := r.clockAt(1, 0.1)
+	end = r.clockAt(1, 0.1)
 	k.add(r, 1, end, mirror.Dropped).set(wasBehind)
 	r.trim(1)
 	k.add(r, 1, whole, mirror.Behind).set(func(s *mirror.Status) { s.Lacking = true })
 	r.followUntil(k.alone(r), defaults, func(sofar *verify.Result) bool {
-		if sofar.LastCut > end {
-			t.Errorf("the last cut is at %d, and the log that can be read ends at %d", sofar.LastCut, end)
+		if report == nil && sofar.LastCut >= end {
+			report = sofar
 		}
-		return sofar.LastCut >= end
+		return report != nil
 	})
+	return report, end
+}
+
+// That is how its keeper learns that the next part must not pause.
+func TestAFollowerThatAwaitsThePartAfterADeletionHasItsLastCutThere(t *testing.T) {
+	t.Parallel()
+	if report, end := awaitBases(t); report.LastCut != end {
+		t.Errorf("the last cut is at %d, and the log that can be read ends at %d", report.LastCut, end)
+	}
+}
+
+// A keeper fetches the bases that it has shed only for a host that the check names.
+func TestAFollowerNamesTheHostWhoseBasesItAwaits(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if report, _ := awaitBases(t); !slices.Contains(report.Awaited, 1) {
+		wrong = errors.New("the check waits for bases of host 1, and does not say so")
+	}
+	known.Issue(t, "a-paused-copy-and-its-check-wait-for-each-other", wrong)
 }
 
 func TestCheckpointsAreComparedWheneverTheyCome(t *testing.T) {
