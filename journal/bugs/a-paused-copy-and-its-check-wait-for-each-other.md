@@ -24,7 +24,7 @@ and `TestAWorkerTellsItsLastCutWhileItsVerdictStaysBehind` in `watch`. Each cove
 ## Still open: a check awaits bases that were shed
 
 **How it showed.** With that fix, the case stood still in both of two runs. In one, it moved again after about 35 s, apparently by a stand-in. The other was traced, and ended after 20 s of that.
-Of the runs before the fix, the tester's stood for good in three of three on the same code, and a traced one was rescued by a stand-in. So the runs do not show that the fix makes an outage rarer.
+Of the runs before the fix, the tester's three stood still for as long as they were watched, and a traced one was rescued by a stand-in. So the runs do not show that the fix makes an outage rarer.
 
 **Cause, as far as traced.** The check was between two parts of a host, with its pin within the range of the open one. That had no bases, so the check could not enter it.
 It seems to have shed them because the pin had moved, which `trimOpen` takes to mean that the check is inside. How the pin got there was not traced.
