@@ -2,6 +2,37 @@
 
 All of this ran on one machine of 32 cores, which other tests kept busy.
 
+## A record against the promises
+
+An independent tester (a model) ran its own load and checker on the product code of `14521af6`: 24 runs, with 2,691,659 answered requests and 545 faults. It found no lost data and no wrong answer.
+Two fixes came later: [one of the proxy](bugs/a-long-chain-of-transfers-is-resent.md), and [one of paused copies](bugs/a-paused-copy-and-its-check-wait-for-each-other.md). No tester has tried those.
+
+- **Faults:** kills, pauses, cuts, wiped and old disks, power cuts, full memory, a killed or paused proxy, resizes, replacements and a repair.
+- **Not judged:** wrong clocks, the times of failovers, isolation between clients, `trust`, upgrades, rotation, TLS, and most client libraries.
+- **Broken rules:** 172 were the harness's own mistakes. In 4 runs, 39 requests failed during or just after a `restart` or a `resize`, which may have been the busy machine.
+- **Verdicts:** of nine runs with checking on, five passed, four had gaps, and none failed. The gaps that could be dated lasted up to 0.7 s, and came when a disk was lost soon after a cut had ended.
+
+## The cases of earlier testers
+
+The clients' cases and those of `262fd4c` ran on the product code of `650b887a`, and the others on that of `14521af6`. Each ran once, and their controls did not.
+
+| Cases | Right | Right with `strict_writes=false` | Wrong | No result |
+| --- | --- | --- | --- | --- |
+| The 175 that 0.5.0 got wrong | 169 | 1 | 1 | 4 |
+| The 146 that `262fd4c` got wrong | 134 | 4 | 0 | 8 |
+
+- The wrong one is [a needless refusal](bugs/one-time-command-closes-the-way-back-to-0-4-0.md). The case of [copies that fill a disk](bugs/copies-of-logs-fill-the-disk-and-stop-writes.md) was right here, but wrong in one of eight other runs.
+- Three of the four without a result stop in their set-up, where the product now refuses or waits. In the fourth, an upgrade ends before the signal that is to interrupt it.
+- Six of the eight were already out of date at 0.5.0. The other two were still running when this was written.
+
+## `scripts/promises`
+
+It was started on `710c97dd`. The product's own tests that it names passed. The audit's had not ended when this was written, so there is no count of the promises.
+
+## What the fixes cost
+
+[The changelog](../CHANGELOG.md#what-the-fixes-cost) has the costs in speed, and its upgrade steps list what is now refused or waits. [The ratchet's page](ratchet.md) has the counts. The figures of throughput were not measured again.
+
 ## The checked upgrade from 0.5.0
 
 On `9c7ed51e`, `instep upgrade kv` took a running store of 0.5.0, with one group of three, to the new one without `--unchecked`. It exited with 0 after 512 searches, in 24 minutes and 2.9 hours of processor time, and `verify` passed.

@@ -62,6 +62,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A folder that has missed an upgrade waits long for its refusal](a-stale-folder-waits-for-its-refusal.md)
 - [A batch job got other clients' increments refused](a-batch-job-gets-other-clients-writes-refused.md)
 - [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
+- [A paused copy and its check wait for each other](a-paused-copy-and-its-check-wait-for-each-other.md)
 
 ## Limits that no fix can remove
 
