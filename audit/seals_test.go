@@ -213,6 +213,12 @@ func trustThenGoBack(t *testing.T, old ...int) *trial {
 		running = append(running, 3)
 		r.wipe(3)
 		r.startAndBoot(3)
+		r.eventually(func() string { // trust rightly refuses beside a host that gives no report yet
+			if role := r.status()[3].Role; role == "starting" || role == "down" || role == "unreachable" {
+				return "node 3 is " + role
+			}
+			return ""
+		})
 		out, err = r.trust(0, 1, 2)
 	}
 	if err != nil {

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +22,7 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
+	"instep/internal/selftest/known"
 )
 
 // upgrade runs the command, and gives its result and its message.
@@ -213,9 +216,9 @@ func TestMachinesAreSentAnUpgrade(t *testing.T) {
 	}
 }
 
-func TestAHostStartsOnACopyOfItsDiskFromBeforeAnUpgrade(t *testing.T) {
-	t.Parallel()
-	f := planFleet(t, mirror(t), "", "127.0.0.1", "127.0.0.1")
+// onADiskFromBeforeAnUpgrade gives two stopped machines. The second has a disk from before their upgrade, and consent to that loss.
+func onADiskFromBeforeAnUpgrade(t *testing.T) (f *fleet, second *deploy.Cluster, requireMirrored func()) {
+	f = planFleet(t, mirror(t), "", "127.0.0.1", "127.0.0.1")
 	f.runAll("--found")
 	f.awaitRoles("running", "running")
 	paid := f.requireMirrored(0)
@@ -224,22 +227,53 @@ func TestAHostStartsOnACopyOfItsDiskFromBeforeAnUpgrade(t *testing.T) {
 	loseMachine(t, file.Dir, file.Hosts[1].Machine)
 	old := t.TempDir()
 	must(t, os.CopyFS(old, os.DirFS(file.DataDir(1))))
-	restart := func(meanwhile func()) {
+	stop := func() {
 		for _, dir := range f.dirs {
 			instep(t, 0, "down", "--dir", dir)
 		}
-		meanwhile()
-		f.runAll()
-		f.awaitRoles("running", "running")
 	}
-	restart(func() {})
+	stop()
+	f.runAll()
+	f.awaitRoles("running", "running")
 	f.upgrade(0, inCents(t, false), "--unchecked")
-	restart(func() {
-		must(t, os.RemoveAll(file.DataDir(1)))
-		must(t, os.CopyFS(file.DataDir(1), os.DirFS(old)))
-		must(t, machine.Machine{Cluster: file}.AcceptLoss(1)) // the design cannot tell an old disk
+	stop()
+	must(t, os.RemoveAll(file.DataDir(1)))
+	must(t, os.CopyFS(file.DataDir(1), os.DirFS(old)))
+	must(t, machine.Machine{Cluster: file}.AcceptLoss(1)) // the design cannot tell an old disk
+	return f, file, func() {
+		f.awaitRoles("running", "running")
+		f.requireMirrored(paid)
+	}
+}
+
+func TestAHostStartsOnACopyOfItsDiskFromBeforeAnUpgrade(t *testing.T) {
+	t.Parallel()
+	f, _, requireMirrored := onADiskFromBeforeAnUpgrade(t)
+	background(t, f.command(0)...)
+	f.awaitRoles("running")
+	background(t, f.command(1)...)
+	requireMirrored()
+}
+
+func TestAConsentLastsUntilTheRefereeAnswers(t *testing.T) {
+	t.Parallel()
+	f, second, requireMirrored := onADiskFromBeforeAnUpgrade(t)
+	messages := filepath.Join(second.Dir, "logs", "host-1.log")
+	before := len(must1(os.ReadFile(messages)))
+	said := func() string { return string(must1(os.ReadFile(messages))[before:]) }
+	background(t, f.command(1)...)
+	eventually(t, "the host waited for the other", func() bool { return strings.Contains(said(), "waiting for other machines") })
+	background(t, f.command(0)...)
+
+	var asked []string
+	request := regexp.MustCompile(`create the file ([^"\s]+)`)
+	eventually(t, "the host asked for consent again, which the known issue has it do", func() bool {
+		asked = request.FindStringSubmatch(said())
+		return asked != nil
 	})
-	f.requireMirrored(paid)
+	must(t, os.WriteFile(asked[1], nil, 0o600))
+	requireMirrored()
+	known.Issue(t, "a-consent-is-spent-before-the-referee-answers", errors.New("the host has asked for a second consent to one loss"))
 }
 
 // withDebit is the store with DEBIT. docs/commands.md has the model's half of it.

@@ -63,6 +63,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A batch job got other clients' increments refused](a-batch-job-gets-other-clients-writes-refused.md)
 - [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
 - [A paused copy and its check wait for each other](a-paused-copy-and-its-check-wait-for-each-other.md)
+- [A consent is spent before the referee answers](a-consent-is-spent-before-the-referee-answers.md)
 
 ## Limits that no fix can remove
 
@@ -74,6 +75,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [A test ran `trust` beside a host that was still starting](a-test-trusts-beside-a-starting-host.md)
 - [A departed machine's cluster file could enrol for every later secret](a-departed-machines-file-enrols-for-later-secrets.md)
 - [`check` passes a client that branches on a late message and then reads the same mailbox](a-late-verdict-in-a-shared-inbox-books-a-fraud.md)
 - [One queued debit made a healthy store refuse its payer's readers](a-queued-debit-starves-its-payers-readers.md)
