@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -214,7 +215,7 @@ func trustThenGoBack(t *testing.T, old ...int) *trial {
 		r.wipe(3)
 		r.startAndBoot(3)
 		r.eventually(func() string { // trust rightly refuses beside a host that gives no report yet
-			if role := r.status()[3].Role; role == "starting" || role == "down" || role == "unreachable" {
+			if role := r.status()[3].Role; slices.Contains([]string{"starting", "down", "unreachable", "hung"}, role) {
 				return "node 3 is " + role
 			}
 			return ""

@@ -5,7 +5,7 @@ All of this ran on one machine of 32 cores, which other tests kept busy.
 ## A record against the promises
 
 An independent tester (a model) ran its own load and checker on the product code of `14521af6`: 24 runs, with 2,691,659 answered requests and 545 faults. It found no lost data and no wrong answer.
-Two fixes came later: [one of the proxy](bugs/a-long-chain-of-transfers-is-resent.md), and [one of paused copies](bugs/a-paused-copy-and-its-check-wait-for-each-other.md). No tester has tried those.
+Two fixes came later: [one of the proxy](bugs/a-long-chain-of-transfers-is-resent.md), and [one of paused copies](bugs/a-paused-copy-and-its-check-wait-for-each-other.md). Those have been read by others, but not tried by a tester.
 
 - **Faults:** kills, pauses, cuts, wiped and old disks, power cuts, full memory, a killed or paused proxy, resizes, replacements and a repair.
 - **Not judged:** wrong clocks, the times of failovers, isolation between clients, `trust`, upgrades, rotation, TLS, and most client libraries.
@@ -19,15 +19,16 @@ The clients' cases and those of `262fd4c` ran on the product code of `650b887a`,
 | Cases | Right | Right with `strict_writes=false` | Wrong | No result |
 | --- | --- | --- | --- | --- |
 | The 175 that 0.5.0 got wrong | 169 | 1 | 1 | 4 |
-| The 146 that `262fd4c` got wrong | 134 | 4 | 0 | 8 |
+| The 146 that `262fd4c` got wrong | 135 | 4 | 0 | 7 |
 
 - The wrong one is [a needless refusal](bugs/one-time-command-closes-the-way-back-to-0-4-0.md). The case of [copies that fill a disk](bugs/copies-of-logs-fill-the-disk-and-stop-writes.md) was right here, but wrong in one of eight other runs.
 - Three of the four without a result stop in their set-up, where the product now refuses or waits. In the fourth, an upgrade ends before the signal that is to interrupt it.
-- Six of the eight were already out of date at 0.5.0. The other two were still running when this was written.
+- Six of the seven were already out of date at 0.5.0. In the last, every `DBSIZE` of a direct ioredis failed, since a node now refuses that, so the script judged nothing. One right case ran twice, since a limit of 420 s cut the first run.
 
 ## `scripts/promises`
 
-It was started on `710c97dd`. The product's own tests that it names passed. The audit's had not ended when this was written, so there is no count of the promises.
+It was started on `710c97dd`. The product's own tests that it names passed. Its run of the audit's short tests passed the limit of 30 minutes, at a load average of about 240, so **there is no count of the promises**.
+By then 60 tests and subtests had passed, the rolling upgrades from 0.4.0 and 0.5.0 among them, and [one had failed in its set-up](bugs/a-test-trusts-beside-a-starting-host.md). The long tests were ended, to leave the machine to CI.
 
 ## What the fixes cost
 

@@ -11,3 +11,4 @@
 **Not tried.** To keep the consent until the comparison ends. It must then not cover a later loss, and there was no time to have that reviewed.
 
 **Tests.** The test had started both machines at once, so chance chose the order. It now starts the referee first. `TestAConsentLastsUntilTheRefereeAnswers` has the other order, is expected to fail, and requires the same data after the second consent.
+An independent reviewer (a model) approved that by reading. It noted that a referee which runs, but takes over a second to answer, would still fail the first test.

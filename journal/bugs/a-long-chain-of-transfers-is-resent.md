@@ -10,6 +10,8 @@
 
 **A third way,** which the same tester found next: such a chain outlasted the 21 s that the proxy allows after SIGTERM, and was cut and resent. A proxy that stops now gives no more time.
 
+A reviewer (a model) saw in the code that a crowded proxy stops reading at a shorter queue. The limit now shrinks with that: `TestACrowdedProxyGivesALongChainOfTransfersNoMoreTime`.
+
 **Dropped.** Going by whether the proxy has stopped reading. That changes with each reply, so some would still have restarted the time.
 
 **Cost.** The rest of such a pipeline gets errors.

@@ -50,7 +50,7 @@ func (c *client) awaitsOtherGroup(q *request) bool {
 func (c *client) excuseHeld(answered *request) {
 	if answered != c.owed[0] || c.forwarded == len(c.owed) || !c.awaitsOtherGroup(c.owed[c.forwarded]) {
 		return
-	} else if len(c.owed) >= maxOwed/2 || c.pending >= maxPending/2 || c.proxy.isStopping {
+	} else if len(c.owed) >= maxOwed/2 || c.proxy.exceeds(c.pending, maxPending/2) || c.proxy.isStopping {
 		return
 	}
 	p := c.proxy

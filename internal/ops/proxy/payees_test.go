@@ -129,3 +129,16 @@ func TestAProxyThatStopsEndsAChainOfTransfersInTime(t *testing.T) {
 		t.Error("the client still waits, and may be cut off before its last reply")
 	}
 }
+
+// A crowded proxy stops reading at a far shorter queue.
+func TestACrowdedProxyGivesALongChainOfTransfersNoMoreTime(t *testing.T) {
+	for _, isCrowded := range []bool{false, true} {
+		w := newWorld(t, "")
+		c := w.connect("client setinfo lib-name redis-rb\n" + strings.Repeat(chainLink, maxPending/crowding/len(chainLink))).handler.(*client)
+		w.now += tickEvery
+		w.isCrowded = isCrowded
+		if c.excuseHeld(c.owed[0]); (c.excusedUntil > c.owed[0].deadline) == isCrowded {
+			t.Errorf("crowded: %v, and the queue has until %v", isCrowded, c.excusedUntil)
+		}
+	}
+}
