@@ -89,23 +89,18 @@ func (c *cluster) hostProcess(h int) int {
 	return 0
 }
 
-// cutPower kills machines, and takes their witnesses, their tails and the ends of the copies, which are never flushed.
+// cutPower kills machines, and takes their witnesses, their tails and the ends of the copies that have not been flushed.
 func (r *trial) cutPower(hosts ...int) {
 	r.kill(hosts...)
 	r.reboot(hosts...)
 	for _, h := range hosts {
-		segments, err := filepath.Glob(filepath.Join(r.hosts[h].folder, "copies", "*", "*", "*.log"))
-		must(r.t, err)
-		last := map[string]string{} // by folder
-		for _, path := range segments {
-			last[filepath.Dir(path)] = path
-		}
-		for _, path := range last {
+		ends := r.unflushedEnds(h)
+		for _, path := range ends {
 			info, err := os.Stat(path)
 			must(r.t, err)
 			must(r.t, os.Truncate(path, max(0, info.Size()-rand.N[int64](100_000))))
 		}
-		r.note("host %d loses power, and the ends of %d copies", h, len(last))
+		r.note("host %d loses power, and the ends of %d copies", h, len(ends))
 	}
 }
 
@@ -114,17 +109,20 @@ var machineFaults = []fault{
 	{"a machine is lost", onAnyMachine((*trial).loseMachine)},
 	{"a machine loses power", onAnyMachine(func(r *trial, h int) { r.cutPower(h) })},
 	{"a machine is killed", onAnyMachine(func(r *trial, h int) { r.kill(h) })},
-	{"a machine gets an old disk", onAnyMachine(func(r *trial, h int) {
-		r.kill(h)
-		must(r.t, os.RemoveAll(r.oldDisk(h)))
-		must(r.t, os.CopyFS(r.oldDisk(h), os.DirFS(r.hosts[h].data)))
-		r.mend("a copy of a disk")
-		r.mustServe(r.h)
-		r.awaitCopies()
-		r.kill(h)
-		r.rewind(h)
-		r.forget(h)
-	})},
+	{"a machine gets an old disk", onAnyMachine((*trial).giveOldDisk)},
+}
+
+// giveOldDisk copies a machine's disk, lets the machine run on, and then kills it and puts the copy back.
+func (r *trial) giveOldDisk(h int) {
+	r.kill(h)
+	must(r.t, os.RemoveAll(r.oldDisk(h)))
+	must(r.t, os.CopyFS(r.oldDisk(h), os.DirFS(r.hosts[h].data)))
+	r.mend("a copy of a disk")
+	r.mustServe(r.h)
+	r.awaitCopies()
+	r.kill(h)
+	r.rewind(h)
+	r.forget(h)
 }
 
 // onAnyMachine gives the fault to one machine, which stays away for a moment or until another checker has taken over.

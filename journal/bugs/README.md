@@ -75,6 +75,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [The audit's power cut took bytes that had been flushed](a-mock-power-cut-takes-flushed-copies.md)
 - [A test ran `trust` beside a host that was still starting](a-test-trusts-beside-a-starting-host.md)
 - [A departed machine's cluster file could enrol for every later secret](a-departed-machines-file-enrols-for-later-secrets.md)
 - [`check` passes a client that branches on a late message and then reads the same mailbox](a-late-verdict-in-a-shared-inbox-books-a-fraud.md)
