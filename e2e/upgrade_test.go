@@ -4,13 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -22,7 +20,6 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
-	"instep/internal/selftest/known"
 )
 
 // upgrade runs the command, and gives its result and its message.
@@ -262,18 +259,9 @@ func TestAConsentLastsUntilTheRefereeAnswers(t *testing.T) {
 	before := len(must1(os.ReadFile(messages)))
 	said := func() string { return string(must1(os.ReadFile(messages))[before:]) }
 	background(t, f.command(1)...)
-	eventually(t, "the host waited for the other", func() bool { return strings.Contains(said(), "waiting for other machines") })
+	eventually(t, "the host waited for the other", func() bool { return strings.Contains(said(), "waiting") })
 	background(t, f.command(0)...)
-
-	var asked []string
-	request := regexp.MustCompile(`create the file ([^"\s]+)`)
-	eventually(t, "the host asked for consent again, which the known issue has it do", func() bool {
-		asked = request.FindStringSubmatch(said())
-		return asked != nil
-	})
-	must(t, os.WriteFile(asked[1], nil, 0o600))
 	requireMirrored()
-	known.Issue(t, "a-consent-is-spent-before-the-referee-answers", errors.New("the host has asked for a second consent to one loss"))
 }
 
 // withDebit is the store with DEBIT. docs/commands.md has the model's half of it.

@@ -63,7 +63,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A batch job got other clients' increments refused](a-batch-job-gets-other-clients-writes-refused.md)
 - [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
 - [A paused copy and its check wait for each other](a-paused-copy-and-its-check-wait-for-each-other.md)
-- [A consent is spent before the referee answers](a-consent-is-spent-before-the-referee-answers.md)
 
 ## Limits that no fix can remove
 
@@ -278,6 +277,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [An import with a malformed message stops a group](an-import-with-a-malformed-message-stops-a-group.md)
 - [An unreadable sector in `run/` kept a host with a whole log down](an-unreadable-seal-keeps-a-host-with-a-whole-log-down.md)
 - [An unreadable sector near the log's end kept a host down](an-unreadable-sector-of-the-log-keeps-a-host-down.md)
+- [A consent was spent before the referee answered](a-consent-is-spent-before-the-referee-answers.md)
 - [A consent that came too late waived the checks of a later start](an-unused-consent-lets-an-empty-disk-serve.md)
 - [An upgrade and a removal each waited for the other](an-upgrade-and-a-removal-each-wait-for-the-other.md)
 - [An upgrade misses a machine that has joined](an-upgrade-says-all-hosts-and-misses-one-that-has-joined.md)

@@ -1,14 +1,21 @@
-# A consent is spent before the referee answers
+# A consent was spent before the referee answered
 
-**Open.** It costs a second consent, and no data.
+It cost a second consent, and no data.
 
 **Found by** CI, when `TestAHostStartsOnACopyOfItsDiskFromBeforeAnUpgrade` failed once on a busy machine.
 
-**How it shows.** A host starts on a disk from before an upgrade, and the loss has been accepted. Its referee starts a moment later. The host boots, stops, and asks for consent to the same loss.
+**How it showed.** A host started on a disk from before an upgrade, and the loss had been accepted. Its referee started a moment later, or took over a second to answer. The host booted, stopped, and asked for consent to the same loss.
 
-**Cause.** The old version settles the log, which makes a witness. A host with a witness may boot before its referees answer, and that boot spends the consent. The referee's proof then finds none.
+**Cause.** The old version settles the log, which makes a witness. A host with a witness may boot before its referees answer, and that boot spent the consent. The referee's proof then found none.
+A host without a witness did the same: it took a consent from before its start for leave to do without referees that it had asked once.
 
-**Not tried.** To keep the consent until the comparison ends. It must then not cover a later loss, and there was no time to have that reviewed.
+**Fix.** A start that has a consent does not boot until it finds the loss, or has reached as many referees as must hear of a flush. With fewer it could take no step anyway.
+The consent is still taken from its file as the process starts, and ends with that process or its boot. A referee that refuses counts as reached, or hosts with empty disks would wait for each other.
 
-**Tests.** The test had started both machines at once, so chance chose the order. It now starts the referee first. `TestAConsentLastsUntilTheRefereeAnswers` has the other order, is expected to fail, and requires the same data after the second consent.
-An independent reviewer (a model) approved that by reading. It noted that a referee which runs, but takes over a second to answer, would still fail the first test.
+**Dropped.** Keeping the consent past the boot. The boot takes the lost position for its clock and its record of the loss, so a late proof needs another start, and a consent that outlives its process could meet another disk.
+
+**Cost.** A host with consent whose referees are gone for good needs one more file, which `status` names.
+
+**Left.** If half of the referees have answered, or `old_disks` is 0, the host boots as before. One that then [names a further loss](a-returning-referee-stops-a-node-for-an-accepted-loss.md) needs a new consent.
+
+**Tests.** `TestAConsentLastsUntilTheRefereeAnswers` in `e2e`. In `ops/cluster`: `TestAStartWithConsentWaitsForItsReferee`, `TestAConsentEndsWithTheStartThatWaited`, `TestAStartWithConsentCanBeToldToDoWithoutItsReferee`, and `TestEmptyDisksWithConsentDoNotWaitForEachOther`, which passes without the fix too.

@@ -154,23 +154,38 @@ func (s *server) compareLog(ctx context.Context, packs bool) error {
 		return err
 	}
 	s.hearing.Comparison = comparison
+	// A boot spends a consent, so a start that has one first lets its referees say what is lost.
+	hasConsent := s.config.Needs.Waived
 	return s.awaitAnswer(ctx, unvouched, func() error {
 		err := comparison.Ask(ctx)
 		if _, isPending := errors.AsType[*freshness.Pending](err); !isPending {
 			return err
-		} else if comparison.Defer() {
+		} else if hasConsent && comparison.IsCutOff() {
+			if err := s.requireConsent(err, nil); err != nil {
+				return err
+			}
+		}
+		if comparison.Defer() {
 			return nil
 		}
 		return s.overrule(err, comparison.Lacks)
 	})
 }
 
+// requireConsent gives nil if the operator has created the file of this very refusal, and else adds its name to the error.
+func (s *server) requireConsent(pending error, lacks *record.Receipt) error {
+	if file, isGiven := s.machine.ConsentToStart(s.config.Host, fmt.Sprint(unvouched, lacks)); !isGiven {
+		return fmt.Errorf("%w; to accept that it may have lost confirmed data, create the file %s", pending, file)
+	}
+	return nil
+}
+
 // overrule gives nil if the operator accepts a log for which the referees have not vouched. It may be known to lack a position.
 func (s *server) overrule(pending error, lacks *record.Receipt) error {
 	m, id := s.machine, s.config.Host
 	s.config.Needs.Waived = s.config.Needs.Waived || m.IsLossAccepted(id) && os.Remove(m.Consent(id)) == nil
-	if file, isGiven := m.ConsentToStart(id, fmt.Sprint(unvouched, lacks)); !isGiven && !s.config.Needs.Waived {
-		return fmt.Errorf("%w; to accept that it may have lost confirmed data, create the file %s", pending, file)
+	if err := s.requireConsent(pending, lacks); err != nil && !s.config.Needs.Waived {
+		return err
 	}
 	if lacks == nil && !s.config.Needs.Waived { // to do without a referee is not to accept a loss that the disk itself shows
 		if err := host.Examine(s.config); err != nil {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -103,6 +104,59 @@ func TestARefereeThatReturnsDoesNotBringUpAnAcceptedLoss(t *testing.T) {
 	must(machines[1].Down(t.Context()))
 	supervise(machines[2], "m2")
 	p.pay(1, "<<2, {0, 1}, FALSE, 2>>")
+}
+
+// emptiedWithConsent gives two stopped machines. The first has lost a payment with its disk, and has consent to its next start.
+func emptiedWithConsent(t *testing.T) (p purse, own, referee *Folder) {
+	t.Parallel()
+	f, machines := onMachines(t, purseDesign(t, ""), 2, 2, func(*Folder) {})
+	p, own, referee = purse{f, t, 0}, machines[0], machines[1]
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	cutPower(t, own, 0)
+	cutPower(t, referee, 1)
+	succeed(t, os.RemoveAll(own.DataDir(0)), own.AcceptLoss(0))
+	return p, own, referee
+}
+
+func TestAStartWithConsentWaitsForItsReferee(t *testing.T) {
+	p, own, referee := emptiedWithConsent(t)
+	supervise(own, "m0")
+	p.awaitUnvouched("compared its log with m1")
+	supervise(referee, "m1")
+	p.awaitUp()
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+}
+
+func TestAConsentEndsWithTheStartThatWaited(t *testing.T) {
+	p, own, referee := emptiedWithConsent(t)
+	supervise(own, "m0")
+	p.awaitUnvouched("compared its log with m1")
+	must(own.Down(t.Context()))
+	supervise(referee, "m1")
+	supervise(own, "m0")
+	p.awaitUnvouched("its disk has gone back")
+}
+
+func TestAStartWithConsentCanBeToldToDoWithoutItsReferee(t *testing.T) {
+	p, own, _ := emptiedWithConsent(t)
+	supervise(own, "m0")
+	noError(t, os.WriteFile(p.awaitConsentFile("compared its log with m1"), nil, 0o600))
+	noError(t, os.WriteFile(p.awaitConsentFile("confirms nothing"), nil, 0o600))
+	p.awaitUp()
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+}
+
+func TestEmptyDisksWithConsentDoNotWaitForEachOther(t *testing.T) {
+	p, own, referee := emptiedWithConsent(t)
+	succeed(t, os.RemoveAll(referee.DataDir(1)), referee.AcceptLoss(1))
+	for m, f := range []*Folder{own, referee} {
+		for _, position := range must(filepath.Glob(filepath.Join(f.Dir, "run", "*.heard-*"))) {
+			noError(t, os.Remove(position))
+		}
+		supervise(f, fmt.Sprint("m", m))
+	}
+	p.awaitUp()
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
 }
 
 func TestOneRefereeIsEnoughIfNoDiskGoesBack(t *testing.T) {

@@ -2,6 +2,7 @@ package freshness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/freshness/evidence"
 )
 
@@ -29,6 +31,7 @@ type Comparison struct {
 	question Question
 	evidence evidence.Log
 	hasAsked bool
+	reached  map[int]bool // those that have replied, if only with a refusal
 	forgone  []forgone
 
 	mu         sync.Mutex // after the boot
@@ -39,7 +42,7 @@ type Comparison struct {
 
 // Compare begins a Comparison. A host that packs is not about to run its nodes, but to hand them over.
 func (h Host) Compare(packs bool) (*Comparison, error) {
-	c := &Comparison{Host: h, answers: map[int]Position{}, found: map[record.Receipt]bool{}}
+	c := &Comparison{Host: h, reached: map[int]bool{}, answers: map[int]Position{}, found: map[record.Receipt]bool{}}
 	c.question = Question{Seat: h.seat(), Nodes: nodesOn(h.Machine.Cluster, h.ID), Packs: packs}
 	c.evidence.Panels = panels(h.Machine.Cluster, h.ID)
 	isDoubted, err := h.IsDoubted()
@@ -88,10 +91,16 @@ func (c *Comparison) Ask(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for id, err := range silent {
+		if _, isRefused := errors.AsType[*admin.Refusal](err); isRefused {
+			c.reached[id] = true
+		}
+	}
 	c.evidence.Said = map[int]evidence.Testimony{}
 	var knownTo string
 	for _, id := range slices.Sorted(maps.Keys(c.answers)) {
 		p := c.answers[id]
+		c.reached[id] = true
 		has, err := c.has(p.Flushed)
 		if err != nil {
 			return err
@@ -134,6 +143,11 @@ func (c *Comparison) has(flushed *record.Receipt) (has bool, err error) {
 		}
 	}
 	return has, err
+}
+
+// IsCutOff reports whether Ask has found no loss, and has reached too few referees for the host to take a step if it booted.
+func (c *Comparison) IsCutOff() bool {
+	return c.Lacks == nil && !c.question.Packs && c.awaitsHearing() && !evidence.IsHeard(c.evidence.Panels, c.reached)
 }
 
 // Defer reports whether the host may boot although Ask is pending. One that has its witness may, if its nodes have peers.
