@@ -15,6 +15,7 @@ import (
 
 // keptCopy is one folder of a machine's copies.
 type keptCopy struct {
+	share    string
 	segments []string // in their order
 	hasEnded bool     // so it has been flushed
 	isEnding bool     // its keeper has yet to do that
@@ -31,7 +32,10 @@ func (c *cluster) copiesOn(h int, hosts string) (copies []keptCopy) {
 		segments, err := filepath.Glob(filepath.Join(folder, "*.log"))
 		must(c.t, err)
 		if len(segments) > 0 {
-			copies = append(copies, keptCopy{segments, endedStatus.Match(status), bytes.Contains(status, []byte(`"ending":`))})
+			copies = append(copies, keptCopy{
+				share: filepath.Base(filepath.Dir(folder)), segments: segments,
+				hasEnded: endedStatus.Match(status), isEnding: bytes.Contains(status, []byte(`"ending":`)),
+			})
 		}
 	}
 	return copies
@@ -88,13 +92,19 @@ func TestEndedCopiesOutliveAPowerCut(t *testing.T) {
 		r.giveOldDisk(old)
 	}})
 	r.eventually(func() string {
+		hasEnd := map[string]bool{} // by share
 		for _, h := range r.all() {
-			if slices.ContainsFunc(r.copiesOn(h, fmt.Sprint(old)), func(kept keptCopy) bool { return kept.isEnding }) {
-				return fmt.Sprintf("machine %d has a copy that does not end", h)
+			for _, kept := range r.copiesOn(h, fmt.Sprint(old)) {
+				if kept.isEnding {
+					return fmt.Sprintf("machine %d has a copy that does not end", h)
+				}
+				hasEnd[kept.share] = hasEnd[kept.share] || kept.hasEnded
 			}
 		}
-		if len(ended()) == 0 {
-			return "no copy of the log that was lost has ended"
+		for share, has := range hasEnd {
+			if !has {
+				return "no copy of the log that was lost has ended in " + share
+			}
 		}
 		return ""
 	})
@@ -114,7 +124,7 @@ func TestEndedCopiesOutliveAPowerCut(t *testing.T) {
 		}
 	}
 	if len(before) == 0 {
-		t.Error("the record proves too little: the copies that had ended were gone before the power cut")
+		t.Error("the record proves too little: no copy had ended before the power cut")
 	}
 	r.conclude()
 	r.mustVerify(func(v verdict) bool { return r.showsLoss(v) && v.Result == "pass" }, "--replay")

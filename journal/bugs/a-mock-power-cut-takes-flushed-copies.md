@@ -16,3 +16,7 @@ That makes the mock rely on the flush, which no test had covered. `TestEndedCopi
 **Not changed.** If a disk does spoil an ended copy, the live checker reports a gap although another keeper may have that copy whole.
 
 **Cost.** One more cluster in the audit.
+
+**An independent reviewer** (a model) found the old test wrong, and the new one as strict. On its advice the new test waits for an ended copy in each share.
+By reading, it also found two leads for which it knew no likely trigger. A keeper that restarts with a part that is about to end asks the other keepers only once, so one timeout can leave a gap.
+And `settle` flushes no further file after one that is missing. Neither was changed.
