@@ -50,7 +50,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [After a failover, a reader of a locked payer holds up its covered debits](a-new-leader-does-not-know-a-stuck-payer.md)
 - [A machine that was paused or cut off took an ended password](a-paused-machine-takes-an-ended-password.md)
 - [A request to a slow node can wait 30 s](a-request-to-a-slow-node-waits-30-seconds.md)
-- [A reversal during a restore left alarms in a design that lacks their op](a-reversal-during-a-restore-strands-its-alarms.md)
+- [Only the folder that restored left-over rows knows their shape](only-the-restoring-folder-knows-left-over-rows.md)
 - [`check` passes a client that finds a used answer with `\E`](a-search-of-a-growing-set-finds-a-used-answer.md)
 - [A node refuses some writes of go-redis's `AutoPipeline`](autopipeline-gets-writes-refused.md)
 - [`load` misses a read that is stale by less than a write's latency](load-misses-a-slightly-stale-read.md)
@@ -75,6 +75,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 ### Since 0.5.0
 
 - [The audit's power cut took bytes that had been flushed](a-mock-power-cut-takes-flushed-copies.md)
+- [A reversal during a restore left alarms in a design that lacks their op](a-reversal-during-a-restore-strands-its-alarms.md)
 - [A test ran `trust` beside a host that was still starting](a-test-trusts-beside-a-starting-host.md)
 - [A departed machine's cluster file could enrol for every later secret](a-departed-machines-file-enrols-for-later-secrets.md)
 - [`check` passes a client that branches on a late message and then reads the same mailbox](a-late-verdict-in-a-shared-inbox-books-a-fraud.md)

@@ -43,6 +43,20 @@ func (upgradeError) Unwrap() error { return ErrUnavailable }
 
 func (r *reader) fitsAnyDesign() bool { return len(r.contents.Rows)+len(r.contents.Messages) == 0 }
 
+const errOpsInUpgrade = upgradeError("the file has alarms or messages, and an upgrade of the cluster must be finished or reversed first")
+
+func (r *reader) hasOps() bool { return len(r.contents.Alarms)+len(r.contents.Messages) > 0 }
+
+// requireNoUpgrade fails if an upgrade has begun, which may have found the cluster without the file's alarms and messages.
+func (r *reader) requireNoUpgrade(ctx context.Context, o *Options) error {
+	if !r.hasOps() || o.HasUpgradeBegun == nil {
+		return nil
+	} else if hasBegun, err := o.HasUpgradeBegun(ctx); !hasBegun {
+		return err
+	}
+	return errOpsInUpgrade
+}
+
 // requireSameFit fails if the design is no longer that which requireFit has judged.
 func (r *reader) requireSameFit(ctx context.Context, o *Options) error {
 	if r.fitsAnyDesign() || o.HasChanged == nil {
@@ -57,8 +71,8 @@ func (r *reader) requireSameFit(ctx context.Context, o *Options) error {
 func (r *reader) requireFit(o Options) error {
 	if r.fitsAnyDesign() {
 		return nil
-	} else if o.InUpgrade && len(r.contents.Alarms)+len(r.contents.Messages) > 0 {
-		return upgradeError("the file has alarms or messages, and an upgrade of the cluster must be finished or reversed first")
+	} else if o.InUpgrade && r.hasOps() {
+		return errOpsInUpgrade
 	} else if o.Abilities == nil {
 		return errors.New("the design that the cluster runs could not be read, so it is not known whether the file fits that\n" +
 			"    hint: try again, or use the folder from which the cluster was upgraded")

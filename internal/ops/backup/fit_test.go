@@ -163,3 +163,33 @@ func TestARestoreDoesNotEndIfAnUpgradeHasComeSinceItsCheck(t *testing.T) {
 		cluster.requireServes(t, "a")
 	}
 }
+
+// An upgrade cannot read a cluster that is half loaded, so a restore that waited for it would wait for good.
+func TestOnlyARestoreThatHasLoadedNothingYieldsToAnUpgradeThatHasBegun(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster(t)
+	cluster.Abilities = &Abilities{Messages: true}
+	for _, g := range cluster.fakes {
+		g.routes = func() string { return pack() }
+	}
+	hasBegun, isCutShort := true, true
+	cluster.HasUpgradeBegun = func(context.Context) (bool, error) { return hasBegun, nil }
+	cluster.HasChanged = func(context.Context) (changed bool, _ error) {
+		for id := range cluster.fakes {
+			cluster.with(id, func(g *fakeGroup) { changed = changed || isCutShort && g.loaded > 0 })
+		}
+		return changed, nil
+	}
+	file := fileWith(t, "", pack("credit", "a"))
+	if _, err := Restore(t.Context(), file, cluster.Options); !errors.Is(err, errOpsInUpgrade) {
+		t.Fatalf("during an upgrade, it gave %v", err)
+	}
+	cluster.requireServes(t)
+	hasBegun = false
+	if _, err := Restore(t.Context(), file, cluster.Options); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("it was not cut short, and gave %v", err)
+	}
+	hasBegun, isCutShort = true, false
+	_, err := Restore(t.Context(), file, cluster.Options)
+	must(t, err)
+}

@@ -48,7 +48,9 @@ type Options struct {
 	InUpgrade bool
 	// HasChanged asks the hosts whether an upgrade has gone further since all this was told. It may be nil.
 	HasChanged func(context.Context) (bool, error)
-	// KeepTables makes the cluster remember further shapes.
+	// HasUpgradeBegun asks them whether one is under way, even if it has changed none of them yet. It may be nil.
+	HasUpgradeBegun func(context.Context) (bool, error)
+	// KeepTables makes the cluster remember further shapes. It fails during an upgrade.
 	KeepTables func(map[string]string) error
 	// Patience is how long a group may go without answering.
 	Patience time.Duration

@@ -100,9 +100,17 @@ func (r *restorer) restore(ctx context.Context) error {
 		return err
 	}
 	// An upgrade that gives something up first reads the data, which it cannot do from here on.
-	if err := r.requireSameFit(ctx, r.groups[0].Options); err != nil {
+	// One that has done so already is under way, or else has ended and changed the design. So the questions come in that order.
+	isFresh := !slices.ContainsFunc(loaded, func(pairs int64) bool { return pairs > 0 })
+	if isFresh { // or else an earlier attempt has asked, and its claim has lasted
+		err = r.requireNoUpgrade(ctx, r.groups[0].Options)
+	}
+	if err == nil {
+		err = r.requireSameFit(ctx, r.groups[0].Options)
+	}
+	if err != nil {
 		states, unknown := statesOf(ctx, r.groups)
-		if unknown == nil && !slices.ContainsFunc(loaded, func(pairs int64) bool { return pairs > 0 }) {
+		if unknown == nil && isFresh {
 			unknown = r.withdraw(ctx, states)
 		}
 		return errors.Join(err, unknown)

@@ -80,12 +80,17 @@ func (r *roller) descend(ctx context.Context, landings []landing) error {
 		if err != nil {
 			return errors.Join(err, r.reopen(ctx))
 		}
-		r.advanced = time.Now()
-		for host := range r.heard { // nobody was asked while the data was read
-			r.heard[host] = r.advanced
-		}
+		r.restartClocks()
 	}
 	return nil
+}
+
+// restartClocks is for the end of a look at the data, during which nobody was asked.
+func (r *roller) restartClocks() {
+	r.advanced = time.Now()
+	for host := range r.heard {
+		r.heard[host] = r.advanced
+	}
 }
 
 // lowerTo returns once all groups serve, and use no more than a level.
@@ -131,23 +136,37 @@ func (r *roller) requireNothingBeyond(ctx context.Context, a backup.Abilities) e
 	}
 }
 
-// requireNothingLeft is requireNothingBeyond for a cluster on this machine that is about to be stopped for a build.
-func (f *Folder) requireNothingLeft(ctx context.Context, o Options, built *build.Result) error {
+// downFor stops a cluster on this machine for a build, unless it has data that the build cannot take.
+func (f *Folder) downFor(ctx context.Context, o Options, built *build.Result) error {
+	r, err := f.descentTo(ctx, o, built)
+	if err != nil {
+		return err
+	} else if r == nil {
+		_, err = f.Down(ctx)
+		return err
+	} else if err := r.requireNothingBeyond(ctx, r.landings[len(r.landings)-1].Abilities); err != nil {
+		return err
+	}
+	return r.downWithoutRestores(ctx)
+}
+
+// descentTo gives a roller with the landings on the way to a build, or nil if the data need not be read.
+func (f *Folder) descentTo(ctx context.Context, o Options, built *build.Result) (*roller, error) {
 	source, err := f.storedVersion(ctx, f.versions().Installed())
 	if err != nil || !source.IsOnLibrary() {
-		return nil // a design that cannot be read must still be replaceable
+		return nil, nil // a design that cannot be read must still be replaceable
 	} else if !f.Status(ctx).isUp() {
-		return f.requireEveryOp(ctx, o, built)
+		return nil, f.requireEveryOp(ctx, o, built)
 	}
 	target, err := builtVersion(o, built)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	landings, err := landingsBetween(source, target)
-	if err != nil || len(landings) == 0 {
-		return err
+	r := newRoller(f, source, target, UpgradeOptions{Options: o, Stop: true})
+	if r.landings, err = landingsBetween(source, target); err != nil || len(r.landings) == 0 {
+		return nil, err
 	}
-	return newRoller(f, source, target, UpgradeOptions{Options: o}).requireNothingBeyond(ctx, landings[len(landings)-1].Abilities)
+	return r, nil
 }
 
 // reopen lifts the limit on the level, even if the command has been interrupted.

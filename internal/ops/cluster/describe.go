@@ -49,8 +49,13 @@ func (f *Folder) DescribeData(ctx context.Context, report *admin.Report, o *back
 			return s.hasChangedSince(first, v), err
 		})
 	}
+	o.HasUpgradeBegun = func(ctx context.Context) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, o.Patience)
+		defer cancel()
+		return deploy.AsUser(func() (bool, error) { return f.hasUpgradeBegun(ctx) })
+	}
 	o.KeepTables = func(shapes map[string]string) error {
-		_, err := deploy.AsUser(func() (any, error) { return nil, f.noteShapes(shapes) })
+		_, err := deploy.AsUser(func() (any, error) { return nil, f.noteRestoredShapes(shapes) })
 		return err
 	}
 	return nil

@@ -98,7 +98,7 @@ func (r *roller) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.begin(); err != nil {
+	if err := r.beginRolling(ctx, s); err != nil {
 		return err
 	}
 	if err := r.drive(ctx); err != nil {

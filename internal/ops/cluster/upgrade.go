@@ -232,9 +232,7 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 	}
 	if from, _ := f.versions().UnderWay(); from == "" && result.From == result.To {
 		result.Hosts = 0
-	} else if err := f.requireNothingLeft(ctx, o, built); err != nil {
-		return nil, err
-	} else if _, err := f.Down(ctx); err != nil {
+	} else if err := f.downFor(ctx, o, built); err != nil {
 		return nil, err
 	}
 	o.Build.Unchecked = true // it has just passed
