@@ -1,0 +1,134 @@
+package proxy
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"instep/internal/selftest/known"
+)
+
+const (
+	goName    = "client setinfo lib-name go-redis\n"
+	goTimeout = 5 * time.Second // that library's default
+)
+
+// doubled gives an error if the write "add b x" has run more than once. It must have run.
+func (w *world) doubled() error {
+	w.t.Helper()
+	w.pass(timeout)
+	runs := strings.Count(w.stores[0].values["b"], "x")
+	if runs == 0 {
+		w.t.Fatal("the write has not run")
+	} else if runs > 1 {
+		return fmt.Errorf("the write ran %d times", runs)
+	}
+	return nil
+}
+
+func TestAProxyThatHasChangedClustersDoublesNoWriteWhenItIsKilled(t *testing.T) {
+	w := newWorld(t, "")
+	w.warm()
+	w.kill()
+	w.found("restored")
+	w.connect("get b\n")
+	w.pass(2 * timeout)
+	w.warm().send("add b x\n")
+	w.work()
+	next := newWorld(t, "", func(next *world) { next.name, next.stores, next.dir = w.name, w.stores, w.dir })
+	next.connect("add b x\n")
+	known.Issue(t, "a-proxy-that-changed-clusters-loses-its-record", next.doubled())
+}
+
+// The library's timeout is a quarter above the proxy's. The write waits for some of that, and the proxy stands still for the rest.
+func TestAShortStallOfTheProxyDoublesNoWrite(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.warm()
+	w.paused[0] = true
+	c.send("add b x\n")
+	w.pass(timeout / 2)
+	w.paused[0] = false
+	w.work()
+	w.now += timeout * 3 / 4
+	c.sever()
+	w.connect("add b x\n")
+	known.Issue(t, "a-short-stall-of-the-proxy-doubles-a-write", w.doubled())
+}
+
+// When it wakes, its library finds the timeout over, and closes the connection with the reply unread.
+func TestAPausedApplicationDoublesNoWrite(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.connect(goName)
+	w.expect(c, "+OK")
+	c.isSlow = true
+	c.send("add b x\n")
+	w.pass(goTimeout)
+	c.sever()
+	w.connect(goName + "add b x\n")
+	known.Issue(t, "a-paused-application-doubles-a-write", w.doubled())
+}
+
+func TestAPipelineWhoseRepliesOutlastGoRedisDoublesNoWrite(t *testing.T) {
+	w := newWorld(t, "")
+	w.stores[1].values["a"] = strings.Repeat("v", untaken)
+	pipeline := "add b x\n" + strings.Repeat("get a\n", 100)
+	c := w.connect(goName)
+	w.expect(c, "+OK")
+	c.isSlow = true
+	c.send(pipeline)
+	for end := w.now + goTimeout; w.now < end; c.out = c.out[min(len(c.out), untaken):] {
+		w.pass(goTimeout / 20)
+	}
+	c.sever()
+	w.connect(goName + pipeline)
+	known.Issue(t, "a-thin-link-makes-go-redis-resend", w.doubled())
+}
+
+// No time passes between the first write and the rest, and its reply is still owed.
+func TestAPipelineOfRedisPyWhoseFirstWriteCameByItselfDoesNotRunAgain(t *testing.T) {
+	const first = "add b x\n"
+	rest := strings.Repeat("get a\n", shortPiece) + "get"
+	resend := func(pieces ...string) error {
+		w := newWorld(t, "")
+		c := w.connect(pyName)
+		for _, piece := range pieces {
+			c.send(piece)
+		}
+		w.pass(2 * timeout)
+		c.sever()
+		w.connect(pyName + first + rest)
+		return w.doubled()
+	}
+	if err := resend(first + rest); err != nil {
+		t.Fatalf("in one piece, %v", err)
+	}
+	known.Issue(t, "a-lone-first-write-hides-a-resend", resend(first, rest))
+}
+
+// The keys b and f are in one group, which answers a command at each tick.
+func TestAChainOfTransfersWithinAGroupDoesNotExpireWhileItIsAnswered(t *testing.T) {
+	const pairs = int(timeout / tickEvery)
+	failures := func(link string) int {
+		w := newWorld(t, "")
+		c := w.connect(pyName + strings.Repeat(link, pairs))
+		for range 4 * pairs {
+			w.now += tickEvery
+			w.tick()
+			w.send()
+			for _, to := range w.wires {
+				w.step(to)
+				to.deliver()
+			}
+		}
+		return strings.Count(string(c.out), "-ERR")
+	}
+	if failed := failures(chainLink); failed > 0 {
+		t.Fatalf("between groups, %d commands failed", failed)
+	}
+	var wrong error
+	if failed := failures("fcall give 1 b id 60 f 1\nget f\n"); failed > 0 {
+		wrong = fmt.Errorf("%d of %d commands failed", failed, 2*pairs)
+	}
+	known.Issue(t, "a-chain-of-transfers-in-one-group-times-out", wrong)
+}
