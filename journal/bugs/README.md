@@ -69,6 +69,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A batch job got other clients' increments refused](a-batch-job-gets-other-clients-writes-refused.md)
 - [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
 - [A paused copy and its check wait for each other](a-paused-copy-and-its-check-wait-for-each-other.md)
+- [The consent to a copy outlives its start](the-consent-to-a-copy-outlives-its-start.md)
 
 ## Limits that no fix can remove
 

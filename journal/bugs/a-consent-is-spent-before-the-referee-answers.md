@@ -9,12 +9,14 @@ It cost a second consent, and no data.
 **Cause.** The old version settles the log, which makes a witness. A host with a witness may boot before its referees answer, and that boot spent the consent. The referee's proof then found none.
 A host without a witness did the same: it took a consent from before its start for leave to do without referees that it had asked once.
 
-**Fix.** A start that has a consent does not boot until it finds the loss, or has reached as many referees as must hear of a flush. With fewer it could take no step anyway.
+**Fix.** A start that has the tool's consent does not boot until it finds the loss, or has reached as many referees as must hear of a flush. With fewer it could take no step anyway.
 The consent is still taken from its file as the process starts, and ends with that process or its boot. A referee that refuses counts as reached, or hosts with empty disks would wait for each other.
+
+**A first version lost data.** It also let a start wait whose consent was a file that a refusal had named. An independent tester (a model) showed [what that did](the-consent-to-a-copy-outlives-its-start.md), and proposed the narrower rule. With it, each of that tester's three runs was refused.
 
 **Dropped.** Keeping the consent past the boot. The boot takes the lost position for its clock and its record of the loss, so a late proof needs another start, and a consent that outlives its process could meet another disk.
 
-**Cost.** A host with consent whose referees are gone for good needs one more file, which `status` names.
+**Cost.** A host with the tool's consent whose referees are gone for good needs one more file, which `status` names.
 
 **Left.** If half of the referees have answered, or `old_disks` is 0, the host boots as before. One that then [names a further loss](a-returning-referee-stops-a-node-for-an-accepted-loss.md) needs a new consent.
 

@@ -154,13 +154,13 @@ func (s *server) compareLog(ctx context.Context, packs bool) error {
 		return err
 	}
 	s.hearing.Comparison = comparison
-	// A boot spends a consent, so a start that has one first lets its referees say what is lost.
-	hasConsent := s.config.Needs.Waived
+	// A boot spends the tool's consent, so a start that has that first lets its referees say what is lost.
+	// One with a refusal's file must not wait, since the file lasts until the boot, and would meet later losses.
 	return s.awaitAnswer(ctx, unvouched, func() error {
 		err := comparison.Ask(ctx)
 		if _, isPending := errors.AsType[*freshness.Pending](err); !isPending {
 			return err
-		} else if hasConsent && comparison.IsCutOff() {
+		} else if s.hasToolsConsent && comparison.IsCutOff() {
 			if err := s.requireConsent(err, nil); err != nil {
 				return err
 			}

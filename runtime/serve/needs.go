@@ -61,7 +61,8 @@ func (s *server) openDisk() error {
 		return err
 	}
 	s.config.Needs = s.needs(s.config.Design.Schema)
-	s.config.Needs.Waived = s.machine.IsLossAccepted(s.config.Host) && os.Remove(s.machine.Consent(s.config.Host)) == nil
+	s.hasToolsConsent = s.machine.IsLossAccepted(s.config.Host) && os.Remove(s.machine.Consent(s.config.Host)) == nil
+	s.config.Needs.Waived = s.hasToolsConsent
 	return nil
 }
 

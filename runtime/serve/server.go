@@ -47,6 +47,8 @@ type server struct {
 	calls    chan func()
 	core     *tune.CoreGauge // nil if the loop is pinned
 
+	hasToolsConsent bool // to a loss; it ends with this process
+
 	recalls chan struct{} // takes an order to restart while the host waits for other machines
 	// errands takes calls to a host that waits in a full stop, and so has no loop.
 	errands  chan func()

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"instep/gateway/jsonport"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/selftest/known"
 )
 
 var namedFile = regexp.MustCompile(`the file (\S+\w)`)
@@ -135,6 +138,52 @@ func TestAConsentEndsWithTheStartThatWaited(t *testing.T) {
 	supervise(referee, "m1")
 	supervise(own, "m0")
 	p.awaitUnvouched("its disk has gone back")
+}
+
+// startOnCopy starts m0 on a copy of its stopped folder, and gives the file that its refusal names.
+func startOnCopy(t *testing.T, own *Folder) (consent string) {
+	original := filepath.Join(t.TempDir(), "original")
+	succeed(t, os.Rename(own.Dir, original), exec.Command("cp", "-a", original, own.Dir).Run())
+	supervise(own, "m0")
+	var asked []string
+	eventually(t, "the host refused the copy", func() bool {
+		said, _ := os.ReadFile(filepath.Join(own.Dir, "logs", "host-0.log")) // or it is read again
+		asked = regexp.MustCompile(`is a copy.*the file (\S+\w)"`).FindStringSubmatch(string(said))
+		return asked != nil
+	})
+	return asked[1]
+}
+
+func TestTheConsentToACopyIsSpentThoughTheRefereeIsDown(t *testing.T) {
+	p, machines := purses(t, purseDesign(t, ""), func(*Folder) {})
+	own := machines[0]
+	p[0].pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	cutPower(t, own, 0)
+	cutPower(t, machines[1], 1)
+	noError(t, os.WriteFile(startOnCopy(t, own), nil, 0o600))
+	p[0].awaitUp()
+	cutPower(t, own, 0)
+
+	// The next start finds another loss: the disk with the data folder is not mounted.
+	noError(t, os.RemoveAll(own.DataDir(0)))
+	supervise(machines[1], "m1")
+	supervise(own, "m0")
+	p[0].awaitUnvouched("its disk has gone back")
+}
+
+func TestTheConsentToACopyAcceptsNoEmptyDisk(t *testing.T) {
+	t.Parallel()
+	f, machines := onMachines(t, purseDesign(t, ""), 1, 1, func(*Folder) {})
+	p, own := purse{f, t, 0}, machines[0]
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	cutPower(t, own, 0)
+	consent := startOnCopy(t, own)
+	must(own.Down(t.Context()))
+	succeed(t, os.WriteFile(consent, nil, 0o600), os.RemoveAll(own.DataDir(0)))
+	supervise(own, "m0")
+	p.awaitUp()
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	known.Issue(t, "the-consent-to-a-copy-outlives-its-start", errors.New("the host serves on an empty disk, to which nobody has consented"))
 }
 
 func TestAStartWithConsentCanBeToldToDoWithoutItsReferee(t *testing.T) {
