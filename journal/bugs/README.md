@@ -56,7 +56,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [After a failover, a reader of a locked payer holds up its covered debits](a-new-leader-does-not-know-a-stuck-payer.md)
 - [A machine that was paused or cut off took an ended password](a-paused-machine-takes-an-ended-password.md)
 - [A request to a slow node can wait 30 s](a-request-to-a-slow-node-waits-30-seconds.md)
-- [Only the folder that restored left-over rows knows their shape](only-the-restoring-folder-knows-left-over-rows.md)
 - [`check` passes a client that finds a used answer with `\E`](a-search-of-a-growing-set-finds-a-used-answer.md)
 - [A node refuses some writes of go-redis's `AutoPipeline`](autopipeline-gets-writes-refused.md)
 - [`load` misses a read that is stale by less than a write's latency](load-misses-a-slightly-stale-read.md)
@@ -70,6 +69,11 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
 - [A paused copy and its check wait for each other](a-paused-copy-and-its-check-wait-for-each-other.md)
 - [The consent to a copy outlives its start](the-consent-to-a-copy-outlives-its-start.md)
+- [A consent is spent before the referee answers](a-consent-is-spent-before-the-referee-answers.md)
+- [Only some folders know the shape of left-over rows](a-tables-shape-is-known-to-one-folder.md)
+- [A backup that spans an upgrade describes the old design](a-backup-that-spans-an-upgrade-describes-the-old-design.md)
+- [A restore that outlives the secret exits with 2](a-restore-that-outlives-the-secret-exits-with-2.md)
+- [A lost follower fills a small disk for 20 seconds](a-lost-follower-fills-a-small-disk-for-20-seconds.md)
 
 ## Limits that no fix can remove
 

@@ -19,7 +19,7 @@ And an upgrade that adds a table did not see left-over rows of that name which w
 **Their fix.** For ops, each command leaves its sign, and then looks for the other's. The upgrade begins on most hosts of group 0, and reads the data once more. The restore claims the groups, and asks most hosts of group 0 whether an upgrade has begun.
 Hosts of earlier releases answer that too. A full stop on one machine does the same, and takes its beginning back once the hosts are down.
 A restore that has loaded something does not ask again: the upgrade cannot read its groups, so each would wait for the other.
-For tables, the restore notes the shapes under the folder's lock, and only if no upgrade is under way. Another folder [does not learn them at all](only-the-restoring-folder-knows-left-over-rows.md).
+For tables, the restore notes the shapes under the folder's lock, and only if no upgrade is under way. Another folder [does not learn them at all](a-tables-shape-is-known-to-one-folder.md).
 
 **Dropped for them.** The folder's lock for a whole restore: it does not reach other folders, and would keep `up` and `replace` from mending a host meanwhile.
 Beginning before the first look at the data: each ordinary refusal would then leave an upgrade under way.

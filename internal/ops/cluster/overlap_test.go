@@ -174,5 +174,5 @@ func TestAnUpgradeKnowsTheShapesThatAnotherFolderHasRestored(t *testing.T) {
 	} else {
 		requireRefusal(t, err, `table "t" has the shape`)
 	}
-	known.Issue(t, "only-the-restoring-folder-knows-left-over-rows", wrong)
+	known.Issue(t, "a-tables-shape-is-known-to-one-folder", wrong)
 }

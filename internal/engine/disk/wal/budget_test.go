@@ -13,6 +13,7 @@ import (
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/sim"
+	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -81,4 +82,38 @@ func saveDue(l *wal.Log, states []int) error {
 		_, err := w.Write(make([]byte, states[slot]))
 		return err
 	})
+}
+
+// The store's state has the entries that it keeps for a follower, until it takes that for dead.
+func TestALogIsNoLongerFullSoonAfterItsStateHasShrunk(t *testing.T) {
+	const size, write, idle = 16 << 20, 8 << 10, 10 * time.Second
+	world := sim.NewWorld(1)
+	disk := world.NewDisk()
+	disk.Size = size
+	l, _, err := wal.Open(wal.Config{
+		Disk: disk.Mount(), Identity: record.Identity{Nodes: make([]record.NodeID, 1)},
+		Schema: new(schema.Schema), Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: world.Rand.Uint64,
+	}, new(counting))
+	var now time.Duration
+	for state := 0; err == nil && !l.Full(); now += time.Millisecond {
+		state += write
+		l.Tick(now)
+		l.Begin(0)
+		l.Add(0, make([]byte, write))
+		err = errors.Join(l.End(), l.Flush(), saveDue(l, []int{state}))
+	}
+	for end := now + idle; err == nil && now < end; now += 100 * time.Millisecond {
+		l.Tick(now)
+		l.Begin(0)
+		l.Add(0, []byte{0})
+		err = errors.Join(l.End(), l.Flush(), saveDue(l, []int{write}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if l.Full() {
+		wrong = fmt.Errorf("it is still full %v after its state has shrunk to %d bytes", idle, write)
+	}
+	known.Issue(t, "a-lost-follower-fills-a-small-disk-for-20-seconds", wrong)
 }

@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"testing"
+
+	"instep/internal/selftest/known"
+)
+
+// The refusal is what a node tells a connection that has logged in with a secret which has ended.
+func TestARestoreThatOutlivesTheSecretAsksToBeRunAgain(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.Patience = attemptTimeout
+	cluster.with(1, func(g *fakeGroup) {
+		g.refusal = "ERR only instep restore may send this, from a folder with the cluster's secret"
+	})
+	file := sample(t)
+	_, err := Restore(t.Context(), file, cluster.Options)
+	var wrong error
+	cluster.with(1, func(g *fakeGroup) {
+		if g.refusal = ""; g.loading && !errors.Is(err, ErrUnavailable) {
+			wrong = fmt.Errorf("it has left the cluster loading, with an error that gives exit code 2: %w", err)
+		}
+	})
+	_, err = Restore(t.Context(), file, cluster.Options)
+	must(t, err)
+	cluster.requireServes(t, "a", "b", "c", "d")
+	known.Issue(t, "a-restore-that-outlives-the-secret-exits-with-2", wrong)
+}
+
+func TestABackupDescribesTheDesignThatItHasRead(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.set("a", "value")
+	cluster.Tables, cluster.Declared = map[string]string{"a": "old"}, []string{"a"}
+	cluster.HasChanged = func(context.Context) (bool, error) { return true, nil }
+	name := filepath.Join(t.TempDir(), "backup")
+	var wrong error
+	if _, err := Save(t.Context(), name, cluster.Options); !errors.Is(err, ErrUnavailable) {
+		must(t, err)
+		file, err := open(t.Context(), name, &meter{say: t.Logf})
+		must(t, err)
+		must(t, file.file.Close())
+		if maps.Equal(file.Tables, cluster.Tables) {
+			wrong = fmt.Errorf("the file has the tables %v, of the design before an upgrade", file.Tables)
+		}
+	}
+	known.Issue(t, "a-backup-that-spans-an-upgrade-describes-the-old-design", wrong)
+}
