@@ -54,6 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A killed proxy forgot the early writes of a long pipeline](a-killed-proxy-forgets-a-long-pipeline.md)
 - [A moved node's old address answered for another group](a-moved-nodes-old-address-answers-for-another-group.md)
 - [After a failover, a reader of a locked payer holds up its covered debits](a-new-leader-does-not-know-a-stuck-payer.md)
+- [A planned handover leaves open transfers unknown](a-handover-leaves-open-transfers-unknown.md)
 - [A machine that was paused or cut off took an ended password](a-paused-machine-takes-an-ended-password.md)
 - [A request to a slow node can wait 30 s](a-request-to-a-slow-node-waits-30-seconds.md)
 - [`check` passes a client that finds a used answer with `\E`](a-search-of-a-growing-set-finds-a-used-answer.md)

@@ -199,6 +199,52 @@ func queueBehindStuckDebit(killsLeader bool) func(Store, uint64) (string, error)
 	}
 }
 
+// drainPayer gives a scene in which a healthy leader hands over while its clients send transfers, within a slot or to another group.
+// It fails unless each of them is redirected.
+func drainPayer(isFar bool) func(Store, uint64) (string, error) {
+	return func(s Store, seed uint64) (string, error) {
+		const clients = 20
+		r, err := s.startWith(seed, deploy.NodeLayout, 2, 2*ms, map[int]*inbox{})
+		if err != nil {
+			return "", err
+		}
+		r.Run(time.Second) // the level rises
+		key := r.accounts()
+		from, to := "{"+key[0]+"}from", "{"+key[0]+"}to"
+		if isFar {
+			to = key[1]
+		}
+		r.callLeader(0).await("SET", from, "1000000")
+		var sent, moved, unknown int
+		for range clients {
+			payer := r.callLeader(0)
+			var pay func(string, time.Duration)
+			pay = func(reply string, _ time.Duration) {
+				switch {
+				case reply == "+OK":
+					sent++
+					payer.call(transfer(from, fmt.Sprint(sent), to, "1"), pay)
+				case strings.HasPrefix(reply, "-MOVED"):
+					moved++
+				case strings.HasPrefix(reply, "-ERR outcome unknown"):
+					unknown++
+				}
+			}
+			pay("+OK", 0)
+			r.Run(ms)
+		}
+		leader, _ := r.leaderOf(0)
+		r.inboxes[leader.ID].give(declare.Drain, 0)
+		r.Run(500 * ms) // less than a transfer waits for its payee
+		if err = r.Err; err == nil && moved+unknown != clients {
+			err = errors.New("a client got another reply, or the leader stayed")
+		} else if err == nil && unknown > 0 {
+			err = errors.New("a handover leaves transfers unknown")
+		}
+		return fmt.Sprintf("%d transfers were redirected, and %d got no outcome\n", moved, unknown), err
+	}
+}
+
 // trustOldDisks takes a bare majority of a payer's group back to disks of release 0.5.0's level, with a settle left over.
 // That must not confirm a new transfer, and transfers must go on once the other nodes are back.
 func (s Store) trustOldDisks(seed uint64) (string, error) {

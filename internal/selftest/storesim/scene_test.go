@@ -18,7 +18,7 @@ func TestScenes(t *testing.T) {
 		"rest-when-busy", "deposed-leader", "lead-again", "slow-elections", "failovers", "unsure-majority",
 		"slow-writes", "slow-failover", "thin-link", "full-links",
 		"busy-trouble", "busy-kill", "busy-faults", "wrong-clocks", "slow-clocks",
-		"swaying-id", "stuck-payer", "queued-debit", "queued-stuck", "behind-stuck", "old-disks", "full-memory", "appends",
+		"swaying-id", "stuck-payer", "queued-debit", "queued-stuck", "behind-stuck", "drain-in-slot", "old-disks", "full-memory", "appends",
 		"slow-writes", "slow-failover", "thin-link", "short-absence", "full-links",
 		"delay", "loss", "slow-disk", "no-clients", "drain-two", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
@@ -42,6 +42,15 @@ func TestScenes(t *testing.T) {
 			t.Fatal(err)
 		}
 		known.Issue(t, "a-new-leader-does-not-know-a-stuck-payer", err)
+	})
+	t.Run("drain-payer", func(t *testing.T) {
+		t.Parallel()
+		said, err := exec.CommandContext(t.Context(), binary, "-scene", "drain-payer").CombinedOutput()
+		t.Log("\n" + string(said))
+		if err != nil && !bytes.Contains(said, []byte("a handover leaves transfers unknown")) {
+			t.Fatal(err)
+		}
+		known.Issue(t, "a-handover-leaves-open-transfers-unknown", err)
 	})
 }
 
