@@ -12,6 +12,10 @@ Two fixes came later: [one of the proxy](bugs/a-long-chain-of-transfers-is-resen
 - **Broken rules:** 172 were the harness's own mistakes. In 4 runs, 39 requests failed during or just after a `restart` or a `resize`, which may have been the busy machine.
 - **Verdicts:** of nine runs with checking on, five passed, four had gaps, and none failed. The gaps that could be dated lasted up to 0.7 s, and came when a disk was lost soon after a cut had ended.
 
+Another independent tester (a model) repeated that on `d59733c8`, which has those two fixes: 17 runs, with 2,388,702 answered requests and 746 faults, 29 of them wrong clocks. It found no lost data and no wrong answer, and [one error that comes too early](bugs/a-handover-leaves-open-transfers-unknown.md).
+Only two runs had checking on: one had a gap, and in the other `verify` ran out of time. An 18th, with `replace`, stalled after a mistake of the harness, and has no verdict. Operators' work, TLS and stock libraries were not judged there.
+Two other testers of that commit took the libraries and the operators' tools, and found ten bugs, seven of which give wrong answers.
+
 ## The cases of earlier testers
 
 The clients' cases and those of `262fd4c` ran on the product code of `650b887a`, and the others on that of `14521af6`. Each ran once, and their controls did not.
@@ -45,7 +49,9 @@ Independent testers (models) saw each of these once or a few times. Nobody has t
 
 - A backup that overlapped a `resize`, a `replace` and other faults ran for 45 s. It then exited with 3, still dialling the replaced machine's old address.
 - Under a light load, the live verdict stood still for about 70 s across two resizes, and then passed.
-- Direct transfers got `outcome unknown` with no recent fault, 6 times in 4 runs. Five came during a resize or a rolling restart.
+- Direct transfers got `outcome unknown` with no recent fault, 6 times in 4 runs. Five came during a resize or a rolling restart, and are probably [a handover's](bugs/a-handover-leaves-open-transfers-unknown.md).
+- After a leader was paused, its successor led in about 0.25 s, but the proxy mostly served again only after 0.7 to 1.35 s.
+- With values of 200 KB and no fault, go-redis's `FullDuplex` had 60 of 7,149 calls refused by the proxy.
 - A `restore` that a reversal to 0.5.0 had overtaken exited with 2 and `wrong number of arguments`, where the manual says 3. It worked when it was run again.
 - One plan's copies, used again on emptied machines with `--found`, gave no serving group. A new plan did.
 - A change by `plan` leaves no word of its version, so a disk from before it kept the old one.
