@@ -237,6 +237,7 @@ An entry is as of the time when it was written. [The manual](../docs/README.md) 
 - [The first runs on separate machines](scale.md)
 - [Release 0.2.0 on many machines](scale-0.2.0.md)
 - [The target on 40 machines](target-runs.md)
+- [The main job's time, beside the hardware's limit](time-of-the-main-job.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)
 - [The figures of release 0.3.0](figures-0.3.0.md)
 - [The figures of release 0.4.0](figures-0.4.0.md)
