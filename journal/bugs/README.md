@@ -670,6 +670,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [A long pause under load left a gap](paused-node-leaves-a-gap.md)
 - [Two clean reboots excused every broken invariant for good](reboots-excuse-broken-invariant.md)
 - [Replacing a running machine could leave a gap](replacing-a-running-machine-leaves-a-gap.md)
+- [A replay went back to an old copy, and called a message unsent](replay-goes-back-to-an-old-copy.md)
 - [A replay went back to old forks, and failed a right run](replay-goes-back-to-old-forks.md)
 - [With two invariants, the verdict named a later event than the first bad one](second-invariant-hides-the-first-bad-event.md)
 - [`status` showed the checker decades behind](status-shows-the-checker-decades-behind.md)

@@ -151,6 +151,11 @@ func (c *cursor) open() error {
 		c.await(p)
 		return nil
 	}
+	if !p.Continues {
+		if err := c.readHeader(p); err != nil {
+			return err
+		}
+	}
 	c.reader.Scratch = make([]byte, readAhead)
 	c.part = p
 	c.Succession = Succession{}
@@ -162,6 +167,20 @@ func (c *cursor) open() error {
 		c.Horizon = first.Clock
 		c.isKnown = false
 		c.hasStates = !slices.Contains(p.Bases, -1)
+	}
+	return nil
+}
+
+// readHeader reads the first block of a part in which the nodes start anew, before any round can tell them of it.
+// The way on is chosen by the blocks that rounds have had, so a part that had given none could be followed by an older one.
+func (c *cursor) readHeader(p *Part) error {
+	r := c.reader
+	if !r.Next() {
+		c.close()
+		return r.Err()
+	}
+	if !p.endsBefore(r) {
+		c.pending.push(r)
 	}
 	return nil
 }
@@ -245,7 +264,7 @@ func (c *cursor) fill(limit int, wanted record.Place) (passed bool, _ error) {
 				return false, nil
 			}
 		}
-		if c.part.until > 0 && r.Start >= c.part.until {
+		if c.part.endsBefore(r) {
 			c.leave()
 			return false, nil
 		}

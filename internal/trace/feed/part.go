@@ -62,6 +62,9 @@ func (p *Part) Last() *record.Segment { return &p.Folder.Segments[len(p.Folder.S
 // IsUpgraded reports whether the first segments are of a version of the design that is not at hand.
 func (p *Part) IsUpgraded() bool { return p.Spans[0].position > p.First().Start.Position }
 
+// endsBefore reports whether the check turns to another part before the block that a reader has just read.
+func (p *Part) endsBefore(r *record.Reader) bool { return p.until > 0 && r.Start >= p.until }
+
 // IsGone reports whether an error says that a file has been deleted, or that its machine does not answer.
 func IsGone(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, mirror.ErrUnavailable)

@@ -114,7 +114,11 @@ func (c *cursor) noteOverlooked(s mirror.Status) {
 // hasOvertaken reports whether the replay has gone beyond all that a copy knows of. The cursor never goes back to such
 // a one, since boots are numbered in the order of their replay. A keeper's own parts come in the order of their ranks.
 func (c *cursor) hasOvertaken(p *Part) bool {
-	return c.Dir != nil && p.refusal == "" && p.reached() < c.replayed.Last().Clock
+	reached := p.reached()
+	if c.part != nil && c.part.IsOwn() {
+		reached = p.listed.End.Clock // what it has only heard of ranks it among the copies, which have had their turn
+	}
+	return c.Dir != nil && p.refusal == "" && reached < c.replayed.Last().Clock
 }
 
 // firstNeeded is the index of the part at which a follower that has read nothing begins, to go on from a place.

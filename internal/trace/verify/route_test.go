@@ -1,15 +1,18 @@
 package verify_test
 
 import (
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
+	"instep/internal/trace/feed"
 	"instep/internal/trace/verify"
 )
 
@@ -79,6 +82,63 @@ func TestAReplayThatLosesItsPlaceDoesNotGoBackToOldForks(t *testing.T) {
 			}})
 			if got.Result != verify.Pass || got.Events != want.Events {
 				t.Errorf("got %v\nwant %v", got, want)
+			}
+		})
+	}
+}
+
+// opened is a folder that tells a test before each opening of a file.
+type opened struct {
+	fs.FS
+	before func(name string)
+}
+
+func (o opened) Open(name string) (fs.File, error) {
+	o.before(name)
+	return o.FS.Open(name)
+}
+
+// A copy of the first boot adds nothing while the host's own log reaches back to the marks, in the second.
+// Each time, the host deletes all but the third boot one opening of a segment later.
+func TestSegmentsMayGoAtAnyMomentBesideAnOldCopy(t *testing.T) {
+	t.Parallel()
+	marked := simulate(t, "long-boot")
+	clock := marked.clockAt(1, 0.95)
+	marked.markUpTo(clock, defaults)
+	marks := must(os.ReadFile(feed.MarksFile(marked.Cluster)))
+	folder := must(record.List(os.DirFS(marked.DataDir(1))))
+	first := folder.Read(folder.Checkpoints[len(folder.Checkpoints)-2].Position - 1).First()
+	last := folder.Read(math.MaxInt64).First()
+	for name, edit := range map[string]func(*mirror.Status){
+		"that knows no more":             func(*mirror.Status) {},
+		"that has heard of a later boot": func(s *mirror.Status) { s.Heard, s.HeardBranch, s.WasLive = clock, last.BranchID(), false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for at, isReached := int64(1), true; isReached; at++ {
+				r, k := simulate(t, "long-boot"), newKeeper(t)
+				check(os.WriteFile(feed.MarksFile(r.Cluster), marks, 0o600))
+				for _, name := range k.add(r, 1, folder.Segments[1].Clock-1, mirror.Unavailable).set(edit).files("*.checkpoint") {
+					check(os.Remove(name))
+				}
+				deleteUpTo := func(s *record.Segment) {
+					for number := range s.Number {
+						check(os.RemoveAll(filepath.Join(r.DataDir(1), record.SegmentName(number))))
+					}
+				}
+				deleteUpTo(first)
+				recording := k.beside(r)
+				var openings atomic.Int64
+				recording.Hosts[1].Dir = opened{recording.Hosts[1].Dir, func(name string) {
+					if number, ok := record.SegmentNumber(name); ok && number < last.Number && openings.Add(1) == at {
+						deleteUpTo(last)
+					}
+				}}
+				got := r.run(recording, verify.Options{RoundBytes: 32 << 10}) // so that a round follows each look
+				isReached = openings.Load() >= at
+				if got.Result != verify.Pass && (!isReached || got.Result == verify.Fail || got.CountGaps(verify.Deleted) < len(got.Gaps)) {
+					t.Errorf("at opening %d: %v", at, got)
+				}
 			}
 		})
 	}

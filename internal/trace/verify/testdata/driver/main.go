@@ -85,7 +85,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		design = zoo.Design
 	case "paused-before", "paused-after", "rebooted-long":
 		options.Retain = 4 << 20
-	case "trimmed", "wipe-trimmed", "down-long", "apart-long":
+	case "trimmed", "wipe-trimmed", "down-long", "apart-long", "long-boot":
 		options.Retain = 640 << 10
 	case "groups", "rot":
 		plan.Groups = 4
@@ -378,6 +378,11 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			restart(m, func() { m.Stop(); m.PowerCut() })
 		}
 		c.Run(150 * time.Second)
+	case "long-boot":
+		// The second of three boots has a checkpoint, and goes on after it.
+		restart(second, func() { second.Stop(); second.PowerCut() })
+		c.Run(23 * time.Second)
+		restart(second, second.Kill)
 	case "long-killed":
 		for _, m := range c.Machines {
 			restart(m, m.Stop)
