@@ -6,6 +6,10 @@
 
 **Cause.** `recall` names the record of recent writes after a node's id, once, at the start. `adopt` takes another cluster and keeps that name. So the next proxy looks for another name, and suspects nothing.
 
-**Still open.** Restart the proxy after a restore.
+**Fix.** `adopt` renames the record before it serves the new cluster. If that fails it does not serve it, and tries again. A proxy that is stopping keeps the name, since its successor watches that.
 
-**Test.** `TestAProxyThatHasChangedClustersDoublesNoWriteWhenItIsKilled` is expected to fail.
+**Not chosen.** A name without the cluster. A killed proxy's record would then make suspects for any later cluster at that address.
+
+**Tests.** `TestAProxyThatHasChangedClustersDoublesNoWriteWhenItIsKilled` and `TestAProxyThatHasChangedClustersServesAndLeavesNoRecord`.
+
+**Cost.** None. A proxy that is killed before its cluster is replaced still tells nothing to one that starts after that.

@@ -27,20 +27,6 @@ func (w *world) doubled() error {
 	return nil
 }
 
-func TestAProxyThatHasChangedClustersDoublesNoWriteWhenItIsKilled(t *testing.T) {
-	w := newWorld(t, "")
-	w.warm()
-	w.kill()
-	w.found("restored")
-	w.connect("get b\n")
-	w.pass(2 * timeout)
-	w.warm().send("add b x\n")
-	w.work()
-	next := newWorld(t, "", func(next *world) { next.name, next.stores, next.dir = w.name, w.stores, w.dir })
-	next.connect("add b x\n")
-	known.Issue(t, "a-proxy-that-changed-clusters-loses-its-record", next.doubled())
-}
-
 // The library's timeout is a quarter above the proxy's. The write waits for some of that, and the proxy stands still for the rest.
 func TestAShortStallOfTheProxyDoublesNoWrite(t *testing.T) {
 	w := newWorld(t, "")

@@ -23,10 +23,26 @@ type predecessor struct {
 	isStalled bool
 }
 
+// recordPrefix begins the names of the records of those that serve a cluster at this address.
+func (p *proxy) recordPrefix(cluster *layout) string {
+	hash := sha256.Sum256([]byte(slices.Min(slices.Collect(maps.Keys(cluster.byNode))) + " " + p.Listen))
+	return fmt.Sprintf("instep-proxy-%d-%x-", os.Geteuid(), hash[:8])
+}
+
+// moveRecord puts the record where the next proxy of another cluster will look.
+// One that stops runs nothing there, and its successor would take the move for its end.
+func (p *proxy) moveRecord(cluster *layout) error {
+	if p.recent == nil || p.isStopping {
+		return nil
+	} else if err := p.recent.rename(filepath.Join(p.Dir, p.recordPrefix(cluster)+rand.Text())); err != nil {
+		return fmt.Errorf("cannot keep a record of recent writes: %w", err)
+	}
+	return nil
+}
+
 // recall makes this proxy's record, and finds those of its predecessors.
 func (p *proxy) recall() error {
-	hash := sha256.Sum256([]byte(slices.Min(slices.Collect(maps.Keys(p.byNode))) + " " + p.Listen))
-	prefix := fmt.Sprintf("instep-proxy-%d-%x-", os.Geteuid(), hash[:8])
+	prefix := p.recordPrefix(p.layout)
 	files, err := os.ReadDir(p.Dir)
 	if err == nil {
 		p.recent, err = openRecent(filepath.Join(p.Dir, prefix+rand.Text()))

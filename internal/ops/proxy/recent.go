@@ -33,6 +33,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // recentWrites remembers which writes have lately come, in a mapped file that outlives a kill of the process.
 // Writes that share a cell are taken for each other, so it errs only by suspecting too many.
 type recentWrites struct {
+	path   string
 	file   *os.File
 	mapped []byte
 	*contents
@@ -73,7 +74,7 @@ func openRecent(path string) (_ *recentWrites, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("mapping %s: %w", path, err)
 	}
-	return &recentWrites{f, mapped, (*contents)(unsafe.Pointer(&mapped[0]))}, nil
+	return &recentWrites{path, f, mapped, (*contents)(unsafe.Pointer(&mapped[0]))}, nil
 }
 
 // lock shows other processes that this one lives, until it closes the record.
@@ -87,14 +88,23 @@ func (r *recentWrites) isLocked() bool {
 }
 
 func (r *recentWrites) isRemoved() bool {
-	_, err := os.Lstat(r.file.Name())
+	_, err := os.Lstat(r.path)
 	return errors.Is(err, fs.ErrNotExist)
+}
+
+// rename keeps the lock. A file that somebody has removed is lost under any name.
+func (r *recentWrites) rename(path string) error {
+	if err := os.Rename(r.path, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	r.path = path
+	return nil
 }
 
 // close also removes the file, unless the next process needs it.
 func (r *recentWrites) close(isNeeded bool) error {
 	if !isNeeded {
-		if err := os.Remove(r.file.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(r.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

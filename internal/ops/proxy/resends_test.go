@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -9,7 +10,7 @@ import (
 
 // successor is the next proxy at the same address of the same machine.
 func (w *world) successor() *world {
-	return newWorld(w.t, "", func(next *world) { next.stores, next.dir = w.stores, w.dir })
+	return newWorld(w.t, "", func(next *world) { next.name, next.stores, next.dir = w.name, w.stores, w.dir })
 }
 
 func TestAWriteThatIsResentAfterAKillOfTheProxyDoesNotRunAgain(t *testing.T) {
@@ -36,6 +37,39 @@ func TestNoWriteIsSuspectAfterAStopOrAKillAtRest(t *testing.T) {
 	idle.pass(idle.reach() + 2*time.Second)
 	stopped.successor().warm()
 	idle.successor().warm()
+}
+
+// restore puts another cluster at the addresses, and lets the proxy find it.
+func (w *world) restore() {
+	w.kill()
+	w.found("restored")
+	w.connect("get b\n")
+	w.pass(2 * timeout)
+}
+
+func TestAProxyThatHasChangedClustersDoublesNoWriteWhenItIsKilled(t *testing.T) {
+	w := newWorld(t, "")
+	w.warm()
+	w.restore()
+	w.warm().send("add b x\n")
+	w.work()
+	w = w.successor()
+	w.expect(w.connect("add b x\nadd b y\nget b\n"), "-"+errSuspect, "+OK", bulk("0xy"))
+}
+
+func TestAProxyThatHasChangedClustersServesAndLeavesNoRecord(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		w := newWorld(t, "")
+		if w.warm(); isLost {
+			_ = os.Remove(w.recent.path)
+		}
+		w.restore()
+		w.warm()
+		w.stopInOrder()
+		if files, _ := os.ReadDir(w.dir); len(files) > 0 {
+			t.Errorf("the records are %v", files)
+		}
+	}
 }
 
 func TestAWriteThatIsResentAfterAPauseOfTheProxyDoesNotRunAgain(t *testing.T) {

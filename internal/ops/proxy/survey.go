@@ -200,6 +200,8 @@ func (p *proxy) adopt(shards []shard) error {
 	}
 	if slices.Contains(fresh.bySlot[:], nil) {
 		return errShards
+	} else if err := p.moveRecord(fresh); err != nil {
+		return err
 	}
 	for _, g := range p.groups {
 		g.retire()
