@@ -71,27 +71,6 @@ func TestAPipelineWhoseRepliesOutlastGoRedisDoublesNoWrite(t *testing.T) {
 	known.Issue(t, "a-thin-link-makes-go-redis-resend", w.doubled())
 }
 
-// No time passes between the first write and the rest, and its reply is still owed.
-func TestAPipelineOfRedisPyWhoseFirstWriteCameByItselfDoesNotRunAgain(t *testing.T) {
-	const first = "add b x\n"
-	rest := strings.Repeat("get a\n", shortPiece) + "get"
-	resend := func(pieces ...string) error {
-		w := newWorld(t, "")
-		c := w.connect(pyName)
-		for _, piece := range pieces {
-			c.send(piece)
-		}
-		w.pass(2 * timeout)
-		c.sever()
-		w.connect(pyName + first + rest)
-		return w.doubled()
-	}
-	if err := resend(first + rest); err != nil {
-		t.Fatalf("in one piece, %v", err)
-	}
-	known.Issue(t, "a-lone-first-write-hides-a-resend", resend(first, rest))
-}
-
 // The keys b and f are in one group, which answers a command at each tick.
 func TestAChainOfTransfersWithinAGroupDoesNotExpireWhileItIsAnswered(t *testing.T) {
 	const pairs = int(timeout / tickEvery)

@@ -10,7 +10,8 @@ import (
 // redis-py may have been given a timeout that a long pipeline outlasts. The proxy cannot know that, so it does not cut the pipeline short.
 // But the library then sends all of it again, on a new connection, and may leave the old one open meanwhile.
 // So a connection whose first write is that of such a pipeline is taken for its resend, if it sends much at once.
-// The library may send that write by itself, so the proxy waits a moment for what follows.
+// The library may send that write by itself. So in a resend the proxy waits a moment for what follows, and a write that it
+// has answered just before a long pipeline counts as another first write of that.
 
 // repacksWithin is how soon it resends a long pipeline that was cut. It first reads the replies that it has, and encodes it again.
 const repacksWithin = time.Minute
@@ -21,18 +22,40 @@ type attempt struct {
 	openedAt    time.Duration
 	inSight     int           // the bytes of its present piece and the one before
 	looksUntil  time.Duration // how long its first write waits for more bytes, or 0
+	loneWrite   uint32        // the first write of a short piece that the present pipeline may have begun with, or 0
+}
+
+// awaitsReplies reports whether the client's pipeline surely goes on. Its library reads all replies before it sends the next.
+func (c *client) awaitsReplies() bool {
+	return c.resendsAnew && (len(c.owed) > 0 || c.stream.Queued() > 0)
+}
+
+// keepLoneWrite notes that bytes have come which seem to begin a pipeline. Only a pause shows that they do.
+func (c *client) keepLoneWrite() {
+	if c.proxy.lookedAt >= c.heard+stopQuiet {
+		c.loneWrite = 0
+	} else if c.piece < shortPiece {
+		c.loneWrite = c.firstWrite
+	}
+}
+
+// firstWrites gives the hashes of those that the client's pipeline may have begun with.
+func (c *client) firstWrites() []uint32 {
+	return slices.DeleteFunc([]uint32{c.firstWrite, c.loneWrite}, func(hash uint32) bool { return hash == 0 })
 }
 
 // isUnfinished reports whether the client is in a long pipeline with a write, which a timeout of its own may end.
 func (c *client) isUnfinished(now time.Duration) bool {
-	return c.resendsAnew && c.firstWrite != 0 && now >= c.beganAt+c.proxy.Timeout/2 && c.isLong(now) &&
+	return c.resendsAnew && cmp.Or(c.firstWrite, c.loneWrite) != 0 && now >= c.beganAt+c.proxy.Timeout/2 && c.isLong(now) &&
 		(!c.isAtRest() || c.stream.Queued() > 0)
 }
 
 // hangUp notes that the client sends no more.
 func (c *client) hangUp() {
 	if c.isUnfinished(c.proxy.net.Now()) {
-		c.proxy.noteCut(c.firstWrite)
+		for _, hash := range c.firstWrites() {
+			c.proxy.noteCut(hash)
+		}
 	}
 }
 
@@ -52,7 +75,7 @@ func (p *proxy) listOverdue(now time.Duration) {
 	for _, c := range p.clients {
 		if c.isUnfinished(now) {
 			p.overdue = append(p.overdue, c)
-			firstWrites = append(firstWrites, c.firstWrite)
+			firstWrites = append(firstWrites, c.firstWrites()...)
 		}
 	}
 	recorded := p.recent.firstWrites[:]
@@ -63,7 +86,7 @@ func (p *proxy) listOverdue(now time.Duration) {
 func (c *client) repeatsOverdue(hash uint32) bool {
 	p := c.proxy
 	return c.wroteAt == 0 && c.resendsAnew && (p.cutUntil[hash|1] != 0 || slices.ContainsFunc(p.overdue, func(other *client) bool {
-		return other.firstWrite == hash|1 && c.openedAt >= other.beganAt+p.Timeout/2
+		return (other.firstWrite == hash|1 || other.loneWrite == hash|1) && c.openedAt >= other.beganAt+p.Timeout/2
 	}))
 }
 

@@ -107,3 +107,70 @@ func TestAResendIsRefusedThoughItsFirstWriteComesByItself(t *testing.T) {
 		}
 	}
 }
+
+// longReads end within a command, so that their client is held up.
+var longReads = strings.Repeat("get a\n", shortPiece) + "get"
+
+func TestAPipelineOfRedisPyWhoseFirstWriteCameByItselfDoesNotRunAgain(t *testing.T) {
+	const first, answer = "add b x\n", "" // for which the proxy is given the time
+	reads := strings.Repeat("get a\n", shortPiece)
+	for name, pieces := range map[string][]string{
+		"owed":                {first, longReads},
+		"answered":            {first, answer, longReads},
+		"answered with reads": {first, answer, reads, answer, longReads},
+		"before a write":      {first, answer, "add b y\n" + longReads},
+		"before a short read": {first, reads, "get a\n", longReads},
+	} {
+		for _, end := range []string{"open", "cut", "killed"} {
+			t.Run(name+", "+end, func(t *testing.T) {
+				w := newWorld(t, "")
+				c := w.connect(pyName)
+				for _, piece := range pieces {
+					if c.send(piece); piece == answer {
+						w.pass(tickEvery)
+					}
+				}
+				if w.pass(2 * timeout); end == "cut" {
+					c.sever()
+				} else if end == "killed" {
+					w = w.successor()
+					w.pass(resendsWithin)
+				}
+				w.connect(pyName + strings.Join(pieces, ""))
+				if err := w.doubled(); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+func TestAWriteThatWasDoneBeforeALongPipelineIsNotItsFirst(t *testing.T) {
+	for name, between := range map[string]func(*world, *wire){
+		"a pause":      func(w *world, _ *wire) { w.pass(2 * stopQuiet) },
+		"another call": func(w *world, c *wire) { c.send("get a\n"); w.pass(tickEvery) },
+	} {
+		w := newWorld(t, "")
+		c := w.connect(pyName + "add b x\n")
+		w.pass(tickEvery)
+		between(w, c)
+		c.send(longReads)
+		w.pass(2 * timeout)
+		c.sever()
+		other := w.connect(pyName + "add b x\n" + longRest)
+		if w.pass(timeout); strings.Contains(string(other.out), "ERR") {
+			t.Errorf("after %s, another client got %.200q", name, other.out)
+		}
+	}
+}
+
+func TestAShortCallMayRepeatTheWriteJustBeforeALongPipeline(t *testing.T) {
+	w := newWorld(t, "")
+	c := w.connect(pyName + "add b x\n")
+	w.pass(tickEvery)
+	c.send(longReads)
+	w.pass(2 * timeout)
+	other := w.connect(pyName + "add b x\n")
+	w.pass(2 * stopQuiet)
+	w.expect(other, "+OK", "+OK")
+}

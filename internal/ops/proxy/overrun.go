@@ -36,7 +36,8 @@ func (c *client) isAtRest() bool { return len(c.owed) == 0 && len(c.overrun) == 
 func (c *client) hearMore(sentAt time.Duration) {
 	if c.isMidway {
 		return
-	} else if len(c.overrun) == 0 && (len(c.owed) == 0 || c.piece < shortPiece) {
+	} else if len(c.overrun) == 0 && (len(c.owed) == 0 || c.piece < shortPiece) && !c.awaitsReplies() {
+		c.keepLoneWrite()
 		c.beganAt, c.mayDouble, c.firstWrite = sentAt, false, 0
 	}
 	c.lastPiece, c.piece = c.piece, 0
