@@ -6,6 +6,13 @@
 
 **Cause.** `noticeStall` ignores a stall of under `--timeout`. But a library gives up at the sum of the write's wait and the stall, which can be nearly twice that.
 
-**Still open.** Keep the library's timeout above twice the proxy's, or use ids.
+**Fix.** The proxy notes each client whose oldest command passed its deadline during a stall of 60 ms or more. If that client hangs up within `--timeout`, its own last writes are suspect for 15 s.
 
-**Test.** `TestAShortStallOfTheProxyDoublesNoWrite` is expected to fail.
+**Not chosen.** A lower threshold in `noticeStall`. Each hiccup of a busy machine would then refuse all clients' writes for `--timeout`.
+
+**Tests.** `TestAShortStallOfTheProxyDoublesNoWrite` and `TestAShortStallDoublesNoWriteOfAClientThatHasTooManyToRemember`. Against needless refusals: `TestNoWriteIsSuspectUnlessItsClientHangsUpAtALateReply`.
+
+**Cost.** A client that takes such a late reply and then closes looks the same, so repeats of its writes are refused for 15 s, whoever sends them.
+
+**Limits,** by reading. The hang-up must be read before the resend. A library closes first, but a resend on a connection that is already open could be read first in the turn after the stall.
+A proxy that is stopping does not tell its successor of these suspects before it ends.

@@ -42,6 +42,7 @@ type client struct {
 	span
 	ownWrites
 	attempt
+	lateness
 	slotsInUse
 	proxy  *proxy
 	stream netio.Conn

@@ -27,21 +27,6 @@ func (w *world) doubled() error {
 	return nil
 }
 
-// The library's timeout is a quarter above the proxy's. The write waits for some of that, and the proxy stands still for the rest.
-func TestAShortStallOfTheProxyDoublesNoWrite(t *testing.T) {
-	w := newWorld(t, "")
-	c := w.warm()
-	w.paused[0] = true
-	c.send("add b x\n")
-	w.pass(timeout / 2)
-	w.paused[0] = false
-	w.work()
-	w.now += timeout * 3 / 4
-	c.sever()
-	w.connect("add b x\n")
-	known.Issue(t, "a-short-stall-of-the-proxy-doubles-a-write", w.doubled())
-}
-
 // When it wakes, its library finds the timeout over, and closes the connection with the reply unread.
 func TestAPausedApplicationDoublesNoWrite(t *testing.T) {
 	w := newWorld(t, "")

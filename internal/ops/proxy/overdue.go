@@ -52,7 +52,8 @@ func (c *client) isUnfinished(now time.Duration) bool {
 
 // hangUp notes that the client sends no more.
 func (c *client) hangUp() {
-	if c.isUnfinished(c.proxy.net.Now()) {
+	now := c.proxy.net.Now()
+	if c.suspectIfLate(now); c.isUnfinished(now) {
 		for _, hash := range c.firstWrites() {
 			c.proxy.noteCut(hash)
 		}

@@ -133,6 +133,11 @@ func (r *recentWrites) note(hash uint32, keep time.Duration) (isSuspect bool) {
 	return r.put(int(hash%buckets), cell{hash, r.now}, r.oldest(keep))
 }
 
+// noteSuspect makes a write suspect.
+func (r *recentWrites) noteSuspect(hash uint32, keep time.Duration) {
+	r.put(int(hash%buckets), cell{hash, suspect}, r.oldest(keep))
+}
+
 // put adds a cell to a bucket, in which those before the oldest second are free, unless it is suspect there.
 func (r *recentWrites) put(index int, next cell, oldest uint32) (isSuspect bool) {
 	bucket := r.cells[index*ways:][:ways]

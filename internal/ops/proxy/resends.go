@@ -74,6 +74,9 @@ func (p *proxy) tickSuspicion(now time.Duration) {
 	if p.noticeStall(now); p.recent == nil {
 		return
 	}
+	for _, c := range p.clients {
+		c.tickLateness(now)
+	}
 	p.watchPredecessors(now)
 	p.listOverdue(now)
 	p.watchHangUps(now)
