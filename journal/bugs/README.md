@@ -26,7 +26,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A write doubled if the proxy was killed or paused](a-killed-proxy-doubles-a-write.md)
 - [An application that stands still for its library's timeout doubles a write through the proxy](a-paused-application-doubles-a-write.md)
 - [go-redis resends a pipeline whose replies take over 5 s to arrive](a-thin-link-makes-go-redis-resend.md)
-- [A chain of transfers within one group times out at the proxy](a-chain-of-transfers-in-one-group-times-out.md)
 - [A pipeline behind a locked payer fills the gateway's window](a-pipeline-behind-a-locked-payer-fills-the-gateways-window.md)
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](failover-doubles-increments.md)
 - [phpredis took a read that timed out for a missing key](phpredis-reads-a-timeout-as-a-missing-key.md)
@@ -83,6 +82,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 
 ### Since 0.5.0
 
+- [A chain of transfers within one group times out at the proxy](a-chain-of-transfers-in-one-group-times-out.md)
 - [A stall of under `--timeout` doubles a write that has already waited](a-short-stall-of-the-proxy-doubles-a-write.md)
 - [redis-py's resend runs again if the pipeline's first write came by itself](a-lone-first-write-hides-a-resend.md)
 - [A proxy that has changed clusters doubles writes when it is killed](a-proxy-that-changed-clusters-loses-its-record.md)

@@ -277,7 +277,7 @@ func (c *client) forward(q *request) (left bool) {
 		cost = max(cost, int(q.size)+int(p.large[q.slot])*largeSize)
 	}
 	switch weight := c.weigh(q); {
-	case c.isBehind(), p.followsLooseWrite(q), c.awaitsOwnLooseWrite(q), c.awaitsOtherGroup(q):
+	case c.isBehind(), p.followsLooseWrite(q), c.awaitsOwnLooseWrite(q), c.awaitsPayee(q):
 		return false
 	case c.inLanes == 0:
 		c.weight = weight

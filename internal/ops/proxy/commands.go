@@ -184,7 +184,7 @@ func (c *client) route(cmd command, args [][]byte) {
 	case cmd.key > 0 && cmd.key < len(args):
 		q := c.enqueue(args, redis.Slot(args[cmd.key]), cmd)
 		if q.isCall = respio.Is(args[0], redis.Call); cmd.waits {
-			q.weight, q.farSlots = apart, c.proxy.farSlots(q)
+			q.weight, q.farSlots = apart, farSlots(q)
 		}
 	case cmd.groups == declare.Sum:
 		total := &respio.Total{Left: len(groups)}

@@ -55,30 +55,3 @@ func TestAPipelineWhoseRepliesOutlastGoRedisDoublesNoWrite(t *testing.T) {
 	w.connect(goName + pipeline)
 	known.Issue(t, "a-thin-link-makes-go-redis-resend", w.doubled())
 }
-
-// The keys b and f are in one group, which answers a command at each tick.
-func TestAChainOfTransfersWithinAGroupDoesNotExpireWhileItIsAnswered(t *testing.T) {
-	const pairs = int(timeout / tickEvery)
-	failures := func(link string) int {
-		w := newWorld(t, "")
-		c := w.connect(pyName + strings.Repeat(link, pairs))
-		for range 4 * pairs {
-			w.now += tickEvery
-			w.tick()
-			w.send()
-			for _, to := range w.wires {
-				w.step(to)
-				to.deliver()
-			}
-		}
-		return strings.Count(string(c.out), "-ERR")
-	}
-	if failed := failures(chainLink); failed > 0 {
-		t.Fatalf("between groups, %d commands failed", failed)
-	}
-	var wrong error
-	if failed := failures("fcall give 1 b id 60 f 1\nget f\n"); failed > 0 {
-		wrong = fmt.Errorf("%d of %d commands failed", failed, 2*pairs)
-	}
-	known.Issue(t, "a-chain-of-transfers-in-one-group-times-out", wrong)
-}

@@ -5,17 +5,18 @@ import (
 	"time"
 )
 
-// A group keeps the order of a client's commands for a transfer's payee only if it has both. So across groups the proxy holds
-// a command for the payee behind the transfer, and a transfer behind the commands for its payee. Two credits may pass each other.
+// A group keeps the order of a client's commands for a transfer's payee only if it has both. So the proxy holds a command
+// for the payee behind the transfer, and a transfer behind the commands for its payee. Two credits may pass each other.
+// It does so within a group too, since the time of a command that waits at a node cannot begin anew.
 
 // slotsInUse counts a client's requests in lanes, while those are apart. A transfer waits for all lighter ones anyway.
 type slotsInUse struct {
 	byOwnSlot, byFarSlot map[uint16]int
 }
 
-// farSlots gives those of a request's other slots that are in other groups.
-func (p *proxy) farSlots(q *request) []uint16 {
-	return slices.DeleteFunc(slices.Clone(q.otherSlots), func(slot uint16) bool { return p.bySlot[slot] == p.bySlot[q.slot] })
+// farSlots gives those of a request's other slots that are not its own.
+func farSlots(q *request) []uint16 {
+	return slices.DeleteFunc(slices.Clone(q.otherSlots), func(slot uint16) bool { return slot == q.slot })
 }
 
 // countInLanes adds a request to those in lanes, or with -1 takes it off.
@@ -38,8 +39,8 @@ func (c *client) countInLanes(q *request, change int) {
 	}
 }
 
-// awaitsOtherGroup reports whether a request must wait for an earlier one of the client, which another group has.
-func (c *client) awaitsOtherGroup(q *request) bool {
+// awaitsPayee reports whether a request must wait for an earlier one of the client, because of a transfer's payee.
+func (c *client) awaitsPayee(q *request) bool {
 	return c.byFarSlot[q.slot] > 0 || slices.ContainsFunc(q.farSlots, func(slot uint16) bool { return c.byOwnSlot[slot] > 0 })
 }
 
@@ -48,7 +49,7 @@ func (c *client) awaitsOtherGroup(q *request) bool {
 // A queue that may fill gets nothing: the proxy would read slowly, and a library resends when its write times out.
 // Nor does any while the proxy stops, which must answer all before it ends the connection.
 func (c *client) excuseHeld(answered *request) {
-	if answered != c.owed[0] || c.forwarded == len(c.owed) || !c.awaitsOtherGroup(c.owed[c.forwarded]) {
+	if answered != c.owed[0] || c.forwarded == len(c.owed) || !c.awaitsPayee(c.owed[c.forwarded]) {
 		return
 	} else if len(c.owed) >= maxOwed/2 || c.proxy.exceeds(c.pending, maxPending/2) || c.proxy.isStopping {
 		return
@@ -67,7 +68,7 @@ func (c *client) excuseHeld(answered *request) {
 func (c *client) failHeld(now time.Duration) {
 	for c.forwarded < len(c.owed) {
 		first, q := c.owed[0], c.owed[c.forwarded]
-		if q.isDone || q.lane != nil || !c.awaitsOtherGroup(q) || first.lane == nil || !first.lane.isStalled() ||
+		if q.isDone || q.lane != nil || !c.awaitsPayee(q) || first.lane == nil || !first.lane.isStalled() ||
 			now < c.deadlineOf(q)-c.proxy.Timeout/2 {
 			return
 		}

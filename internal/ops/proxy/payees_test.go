@@ -142,3 +142,29 @@ func TestACrowdedProxyGivesALongChainOfTransfersNoMoreTime(t *testing.T) {
 		}
 	}
 }
+
+// The keys b and f are in one group, which answers a command at each tick.
+func TestAChainOfTransfersWithinAGroupDoesNotExpireWhileItIsAnswered(t *testing.T) {
+	const pairs = int(timeout / tickEvery)
+	w := newWorld(t, "")
+	c := w.connect(pyName + strings.Repeat("fcall give 1 b id 60 f 1\nget f\n", pairs))
+	for range 4 * pairs {
+		w.now += tickEvery
+		w.tick()
+		w.send()
+		for _, to := range w.wires {
+			w.step(to)
+			to.deliver()
+		}
+	}
+	w.expect(c, "+OK", strings.Repeat("+OK\r\n"+bulk(""), pairs))
+}
+
+func TestTransfersWithinAGroupLeaveTogetherUnlessOneWaitsForAPayee(t *testing.T) {
+	for _, commands := range []string{"fcall give 1 b id 60 f 1\nget b\n", "fcall give 1 b id 60 {b}2 1\nget {b}2\n"} {
+		w := newWorld(t, "")
+		if c := w.connect(commands + commands).handler.(*client); c.inLanes != 4 {
+			t.Errorf("of twice %q, %d commands have left", commands, c.inLanes)
+		}
+	}
+}

@@ -59,7 +59,7 @@ type request struct {
 	isAside    bool     // it is the proxy's own, and its reply does not matter
 	isKeyless  bool     // it is about its whole group
 	otherSlots []uint16 // of the keys that it touches in any group, such as a transfer's payee
-	farSlots   []uint16 // those of them that a transfer has in other groups
+	farSlots   []uint16 // those of them that a transfer has beside its own
 }
 
 func (q *request) expire() { q.giveUp(respio.ErrTimeout, errLate) }
