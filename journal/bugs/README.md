@@ -26,6 +26,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [A write doubled if the proxy was killed or paused](a-killed-proxy-doubles-a-write.md)
 - [An application that stands still for its library's timeout doubles a write through the proxy](a-paused-application-doubles-a-write.md)
 - [go-redis resends a pipeline whose replies take over 5 s to arrive](a-thin-link-makes-go-redis-resend.md)
+- [While a group is down, a stall of 60 ms stops a counter of another group](a-late-error-stops-another-groups-counter.md)
 - [A pipeline behind a locked payer fills the gateway's window](a-pipeline-behind-a-locked-payer-fills-the-gateways-window.md)
 - [With their defaults, go-redis and ioredis apply increments twice in a failover](failover-doubles-increments.md)
 - [phpredis took a read that timed out for a missing key](phpredis-reads-a-timeout-as-a-missing-key.md)

@@ -55,3 +55,29 @@ func TestAPipelineWhoseRepliesOutlastGoRedisDoublesNoWrite(t *testing.T) {
 	w.connect(goName + pipeline)
 	known.Issue(t, "a-thin-link-makes-go-redis-resend", w.doubled())
 }
+
+// Only the group of b is down. A short-lived client takes its error, and the proxy stands still before it sees that client leave.
+func TestAGroupThatIsDownStopsNoCounterOfAnother(t *testing.T) {
+	repeat := func(stall time.Duration) error {
+		w := newWorld(t, "")
+		c := w.warm()
+		w.paused[0] = true
+		c.send("add a x\n")
+		w.expect(c, "+OK")
+		for c.send("get b\n"); len(c.out) == 0; {
+			w.pass(tickEvery)
+		}
+		w.now += stall
+		c.sever()
+		w.pass(timeout)
+		other := w.connect("add a x\n")
+		if w.pass(timeout); string(other.out) != "+OK\r\n" {
+			return fmt.Errorf("another client's write got %q", other.out)
+		}
+		return nil
+	}
+	if err := repeat(0); err != nil {
+		t.Fatalf("without a stall, %v", err)
+	}
+	known.Issue(t, "a-late-error-stops-another-groups-counter", repeat(leastStall))
+}
