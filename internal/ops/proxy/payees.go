@@ -7,7 +7,7 @@ import (
 
 // A group keeps the order of a client's commands for a transfer's payee only if it has both. So the proxy holds a command
 // for the payee behind the transfer, and a transfer behind the commands for its payee. Two credits may pass each other.
-// It does so within a group too, since the time of a command that waits at a node cannot begin anew.
+// It does the first within a group too, since the time of a command that waits at a node for a transfer cannot begin anew.
 
 // slotsInUse counts a client's requests in lanes, while those are apart. A transfer waits for all lighter ones anyway.
 type slotsInUse struct {
@@ -41,7 +41,9 @@ func (c *client) countInLanes(q *request, change int) {
 
 // awaitsPayee reports whether a request must wait for an earlier one of the client, because of a transfer's payee.
 func (c *client) awaitsPayee(q *request) bool {
-	return c.byFarSlot[q.slot] > 0 || slices.ContainsFunc(q.farSlots, func(slot uint16) bool { return c.byOwnSlot[slot] > 0 })
+	groups := &c.proxy.bySlot
+	return c.byFarSlot[q.slot] > 0 ||
+		slices.ContainsFunc(q.farSlots, func(slot uint16) bool { return c.byOwnSlot[slot] > 0 && groups[slot] != groups[q.slot] })
 }
 
 // excuseHeld notes that a group has answered a request. If the client gets that reply now, and its queue is held for

@@ -168,3 +168,11 @@ func TestTransfersWithinAGroupLeaveTogetherUnlessOneWaitsForAPayee(t *testing.T)
 		}
 	}
 }
+
+// The keys b and f are in one group, which keeps their order itself.
+func TestATransferDoesNotWaitForItsPayeesCommandsWithinAGroup(t *testing.T) {
+	w := newWorld(t, "")
+	if c := w.connect("fcall give 1 b one 60 {b}2 1\nadd f 0\nfcall give 1 b two 60 f 1\n").handler.(*client); c.inLanes != 3 {
+		t.Errorf("%d of 3 commands have left", c.inLanes)
+	}
+}
