@@ -28,6 +28,7 @@ Beginning before the first look at the data: each ordinary refusal would then le
 
 **Cost.** Two more rounds of `status`. Such a restore needs the admin port of each group's leader, and must be run again after any upgrade that comes meanwhile.
 With alarms or messages it also needs those of most hosts of group 0, and no longer goes on in the last moments of an upgrade from 0.4.0. An upgrade that drops an op reads the data once more, unless it is rolling and lowers the level.
+An independent tester (a model) found two more. While a reversal cannot finish because a machine is down, a file with alarms is refused. And a local `--stop` that is killed in its second look stays under way until it is run again.
 
 **Data.** The file is unharmed. Restore it into a new cluster of the design that knows its ops.
 
