@@ -4,6 +4,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 ## Open, wholly or in part
 
+- [A kill during recovery is called damage](a-kill-during-recovery-is-called-damage.md)
 - [A rolling restart failed node-redis's writes](restart-fails-node-redis-writes.md)
 - [ioredis waits for a paused leader](ioredis-waits-for-a-paused-leader.md)
 - [A host's fault soon after its checker's gave a gap](a-fault-after-its-checkers-gives-a-gap.md)
