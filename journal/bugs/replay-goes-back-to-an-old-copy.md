@@ -26,3 +26,7 @@ The judge is unchanged, so no read is excused that was not before.
 The first test passed without a fix: in long rounds the cursor looks again before it hands anything out, so the nodes never hear of the part.
 
 **Cost.** None measured.
+
+**An independent tester** (a model) compared 963 simulated cases with and without the fix. Thirteen false failures became gaps, no verdict became a pass, and four passes became gaps.
+It saw two older faults, only in simulation, which are open. If another machine deletes an old segment while its header is read at the very end of a check, the run fails with "its last segment has been deleted".
+And if a keeper first answers after the replay has passed a boot, what it heard of a lost flush is ignored, so the verdict can be a pass.
