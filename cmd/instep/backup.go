@@ -31,7 +31,7 @@ func (*backupCmd) Help() string {
 }
 
 func (c *backupCmd) Run(ctx context.Context, out *Output) error {
-	options, restores, err := c.options(ctx, out)
+	options, restores, err := c.options(ctx, out, false)
 	if err != nil {
 		return out.transferError(err, "No file was written.")
 	}
@@ -89,7 +89,7 @@ func (*restoreCmd) Help() string {
 
 func (c *restoreCmd) Run(ctx context.Context, out *Output) error {
 	const advice = "Run the same command to go on."
-	options, restores, err := c.options(ctx, out)
+	options, restores, err := c.options(ctx, out, true)
 	if err != nil {
 		return out.transferError(err, advice)
 	} else if !restores {
@@ -120,7 +120,7 @@ type transferred struct {
 type backupResult = backup.Result
 
 // options asks the cluster which of its ports takes backups, and whether it takes restores.
-func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Options, restores bool, err error) {
+func (f *transferFlags) options(ctx context.Context, out *Output, isRestore bool) (o backup.Options, restores bool, err error) {
 	folder, err := cluster.OpenCurrent(ctx, f.Dir)
 	if err != nil {
 		return o, false, err
@@ -141,19 +141,39 @@ func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Opti
 		defer cancel()
 		return deploy.AsUser(func() ([]string, error) { return folder.Migrations(asking) })
 	}
-	if err := folder.DescribeData(ctx, report, &o); err != nil { // a backup must be possible all the same
-		out.Progress("note: the shapes of the cluster's tables are not known: %v", err)
+	const unknown = "note: the shapes of the cluster's tables are not known: %v"
+	o.TablesNow = func(ctx context.Context) (map[string]string, []string, error) {
+		var names []string
+		shapes, err := deploy.AsUser(func() (shapes map[string]string, err error) {
+			shapes, names, err = folder.Tables(ctx, f.Timeout)
+			return shapes, err
+		})
+		if err == nil || mayPass(err) {
+			return shapes, names, err
+		}
+		out.Progress(unknown, err) // a backup must be possible all the same
+		return nil, nil, ctx.Err()
+	}
+	if isRestore {
+		if err := folder.DescribeData(ctx, report, &o); err != nil { // a file of keys alone fits any design
+			out.Progress(unknown, err)
+		}
 	}
 	return o, port.Restores, nil
 }
 
-// transferError gives exit code 3 if another try may succeed.
-func (o *Output) transferError(err error, advice string) error {
+// mayPass reports whether another try may succeed.
+func mayPass(err error) bool {
 	_, late := errors.AsType[*cluster.NotReady](err)
 	_, upgrading := errors.AsType[*cluster.Unfinished](err)
+	return late || upgrading || errors.Is(err, backup.ErrUnavailable) || errors.Is(err, backup.ErrUnflushed)
+}
+
+// transferError gives exit code 3 if another try may succeed.
+func (o *Output) transferError(err error, advice string) error {
 	if errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
-	} else if !late && !upgrading && !errors.Is(err, backup.ErrUnavailable) && !errors.Is(err, backup.ErrUnflushed) {
+	} else if !mayPass(err) {
 		return err
 	}
 	return errors.Join(o.Result(notice{"incomplete", fmt.Sprintf("%v\n%s", err, advice)}), Incomplete)

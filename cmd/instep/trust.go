@@ -55,7 +55,7 @@ func (c *trustCmd) watchMail(ctx context.Context, f *cluster.Folder, out *Output
 	} else if !f.SendsMessages(ctx) {
 		return func() []backup.Doubt { return c.lateDoubts(ctx, f, out) }, nil
 	}
-	options, _, err := (&transferFlags{c.folderFlag, routesTimeout}).options(ctx, out)
+	options, _, err := (&transferFlags{c.folderFlag, routesTimeout}).options(ctx, out, false)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (c *trustCmd) lateDoubts(ctx context.Context, f *cluster.Folder, out *Outpu
 	}
 	trusted, _ := c.groups(f)
 	var routes backup.Routes
-	if options, _, err := (&transferFlags{c.folderFlag, routesTimeout}).options(ctx, out); err != nil {
+	if options, _, err := (&transferFlags{c.folderFlag, routesTimeout}).options(ctx, out, false); err != nil {
 		out.Progress("The groups cannot be asked what they have sent and run: %v", err)
 	} else {
 		routes = backup.ReadRoutes(ctx, options, trusted, true)

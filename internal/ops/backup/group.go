@@ -39,6 +39,8 @@ type Options struct {
 	Abilities *Abilities
 	Tables    map[string]string
 	Declared  []string
+	// TablesNow asks the hosts for those two anew. A backup uses it in their place, unless it is nil.
+	TablesNow func(context.Context) (tables map[string]string, declared []string, err error)
 	// StatedTables gives the shapes of a file's rows, and StatedDeclared the tables of its design, by the operator's word.
 	StatedTables   map[string]string
 	StatedDeclared []string

@@ -1,11 +1,8 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"path/filepath"
 	"testing"
 
 	"instep/internal/selftest/known"
@@ -30,23 +27,4 @@ func TestARestoreThatOutlivesTheSecretAsksToBeRunAgain(t *testing.T) {
 	must(t, err)
 	cluster.requireServes(t, "a", "b", "c", "d")
 	known.Issue(t, "a-restore-that-outlives-the-secret-exits-with-2", wrong)
-}
-
-func TestABackupDescribesTheDesignThatItHasRead(t *testing.T) {
-	cluster := newFakeCluster(t)
-	cluster.set("a", "value")
-	cluster.Tables, cluster.Declared = map[string]string{"a": "old"}, []string{"a"}
-	cluster.HasChanged = func(context.Context) (bool, error) { return true, nil }
-	name := filepath.Join(t.TempDir(), "backup")
-	var wrong error
-	if _, err := Save(t.Context(), name, cluster.Options); !errors.Is(err, ErrUnavailable) {
-		must(t, err)
-		file, err := open(t.Context(), name, &meter{say: t.Logf})
-		must(t, err)
-		must(t, file.file.Close())
-		if maps.Equal(file.Tables, cluster.Tables) {
-			wrong = fmt.Errorf("the file has the tables %v, of the design before an upgrade", file.Tables)
-		}
-	}
-	known.Issue(t, "a-backup-that-spans-an-upgrade-describes-the-old-design", wrong)
 }

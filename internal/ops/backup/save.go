@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,8 @@ const (
 // errInterrupted says that a group no longer has the moment of its earlier pages.
 var errInterrupted = errors.New("no node that answers still has its moment, or another backup read it")
 
+var errOtherTables = errors.New("the cluster's tables have changed meanwhile")
+
 // Save writes the cluster's keys to a file. All are of one moment if o.Holds, and otherwise each group's are.
 func Save(ctx context.Context, name string, o Options) (result Result, err error) {
 	name, err = target(name, o.Cluster.Dir)
@@ -46,6 +49,10 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	tables, declared, err := o.tablesNow(ctx)
+	if err != nil {
+		return Result{}, err
+	}
 	states, err := servingStates(ctx, groups)
 	if err == nil && o.Holds {
 		err = fixMoment(ctx, groups)
@@ -53,7 +60,7 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	h := header{Created: time.Now().UTC(), OneMoment: o.Holds, Migrations: migrations, Tables: o.Tables, Declared: o.Declared}
+	h := header{Created: time.Now().UTC(), OneMoment: o.Holds, Migrations: migrations, Tables: tables, Declared: declared}
 	var total int64
 	for _, s := range states {
 		total += s.keys
@@ -77,6 +84,9 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 		err = o.requireUnchanged(ctx, migrations)
 	}
 	if err == nil {
+		err = o.requireSameTables(ctx, h)
+	}
+	if err == nil {
 		states, err = statesOf(ctx, groups)
 	}
 	if err != nil {
@@ -95,6 +105,22 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 	return result, err
 }
 
+func (o *Options) tablesNow(ctx context.Context) (tables map[string]string, declared []string, err error) {
+	if o.TablesNow == nil {
+		return o.Tables, o.Declared, nil
+	}
+	return o.TablesNow(ctx)
+}
+
+// requireSameTables fails if the header, which was made before the data was read, no longer describes the cluster.
+func (o *Options) requireSameTables(ctx context.Context, h header) error {
+	tables, declared, err := o.tablesNow(ctx)
+	if err == nil && (!maps.Equal(tables, h.Tables) || !slices.Equal(declared, h.Declared)) {
+		return errOtherTables
+	}
+	return err
+}
+
 // servingStates is statesOf for a cluster that no restore may be loading.
 func servingStates(ctx context.Context, groups []*group) ([]state, error) {
 	states, err := statesOf(ctx, groups)
@@ -108,7 +134,7 @@ func servingStates(ctx context.Context, groups []*group) ([]state, error) {
 func (o *Options) untilWhole(ctx context.Context, what string, read func() error) error {
 	for restarts := range maxRestarts {
 		err := read()
-		if !errors.Is(err, errInterrupted) {
+		if !errors.Is(err, errInterrupted) && !errors.Is(err, errOtherTables) {
 			return err
 		}
 		o.Progress("%s begins again: %v.", what, err)

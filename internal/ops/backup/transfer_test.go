@@ -195,6 +195,31 @@ func TestABackupDuringAMigrationIsNotKept(t *testing.T) {
 	}
 }
 
+func TestABackupDescribesTheDesignThatItHasRead(t *testing.T) {
+	c, name := newFakeCluster(t), filepath.Join(t.TempDir(), "backup")
+	c.set("a", "value")
+	var isUpgraded atomic.Bool
+	c.fakes[0].turn = func(words []string) func() {
+		isUpgraded.CompareAndSwap(false, words[0] == declare.PageCommand)
+		return func() {}
+	}
+	c.Tables, c.Declared = map[string]string{"a": "old"}, []string{"a"}
+	c.TablesNow = func(context.Context) (map[string]string, []string, error) {
+		if isUpgraded.Load() {
+			return map[string]string{"a": "old", "l": "new"}, []string{"a", "l"}, nil
+		}
+		return c.Tables, c.Declared, nil
+	}
+	_, err := Save(t.Context(), name, c.Options)
+	must(t, err)
+	file, err := open(t.Context(), name, &meter{say: t.Logf})
+	must(t, err)
+	must(t, file.file.Close())
+	if file.Tables["l"] != "new" || len(file.Declared) != 2 || file.keys != 1 {
+		t.Errorf("the file has %d keys and the tables %v, and declares %v", file.keys, file.Tables, file.Declared)
+	}
+}
+
 func TestAFileThatCannotBeRestoredReplacesNoBackup(t *testing.T) {
 	for reason, spoil := range map[string]func(*fakeCluster){
 		"the limits are": func(c *fakeCluster) { c.set("b", strings.Repeat("x", redis.MaxValue+1)) },

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"instep/internal/checker/mixed"
 	"instep/internal/engine/disk/mirror"
@@ -17,8 +19,13 @@ import (
 	"instep/runtime/schema"
 )
 
-// DescribeData tells a backup or a restore what the data of the version in a host's report means. After an error, it has told nothing.
+// DescribeData tells a restore what the data of the version in a host's report means. After an error, it has told nothing.
 func (f *Folder) DescribeData(ctx context.Context, report *admin.Report, o *backup.Options) error {
+	return f.withVersion(ctx, report, func(v *version) error { return f.describe(ctx, v, o) })
+}
+
+// withVersion reads the version in a host's report. Its sources may be gone afterwards.
+func (f *Folder) withVersion(ctx context.Context, report *admin.Report, use func(*version) error) error {
 	v, err := f.storedVersion(ctx, report.Design)
 	if errors.Is(err, fs.ErrNotExist) { // the folder has missed an upgrade
 		var dir string
@@ -30,6 +37,40 @@ func (f *Folder) DescribeData(ctx context.Context, report *admin.Report, o *back
 	if err != nil {
 		return err
 	}
+	return use(v)
+}
+
+// Tables gives the shape of each table that the cluster has or had, and the names of those that it has.
+// During an upgrade, any host's version may have written rows, so all count. If no one version has all their tables, the error is Unfinished.
+func (f *Folder) Tables(ctx context.Context, patience time.Duration) (shapes map[string]string, names []string, err error) {
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	byDesign, err := f.reportsByDesign(asking)
+	if err != nil {
+		return nil, nil, err
+	}
+	shapes, names = map[string]string{}, []string{}
+	most := 0
+	for _, hash := range slices.Sorted(maps.Keys(byDesign)) {
+		err := f.withVersion(ctx, byDesign[hash], func(v *version) error {
+			under, shapesErr := f.shapesUnder(v)
+			own, namesErr := addNames(v.Project, v.Lib, nil)
+			maps.Copy(shapes, under)
+			names, most = append(names, own...), max(most, len(own))
+			return errors.Join(shapesErr, namesErr)
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) > most {
+		return nil, nil, &Unfinished{"an upgrade both adds and removes tables, and must first be finished or reversed"}
+	}
+	return shapes, names, nil
+}
+
+func (f *Folder) describe(ctx context.Context, v *version, o *backup.Options) error {
 	abilities, abilitiesErr := v.abilities()
 	tables, tablesErr := f.shapesUnder(v)
 	declared, declaredErr := addNames(v.Project, v.Lib, []string{})

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,5 +43,29 @@ func TestAFolderThatMissedAnUpgradeLearnsWhatTheDataMeans(t *testing.T) {
 	}
 	if succeed(t, f.DescribeData(t.Context(), must(f.AnyReport(t.Context())), &told)); !told.InUpgrade {
 		t.Error("the groups' level was not heeded")
+	}
+}
+
+func TestABackupDuringAnUpgradeHasTheTablesOfBothVersions(t *testing.T) {
+	t.Parallel()
+	f, o := upStore(t, unrecorded, tipMachine(t, "", ""))
+	o.Build.Project = tipMachine(t, `"later", "tip"`, "count")
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	rounds := 0
+	o.Build.Progress = func(format string, _ ...any) {
+		if !strings.Contains(format, "restarting") {
+			return
+		} else if rounds++; rounds == 2 {
+			interrupt()
+		}
+	}
+	_, err := Upgrade(ctx, UpgradeOptions{Options: o})
+	if rounds < 2 {
+		t.Fatalf("the upgrade had no second round, and gave %v", err)
+	}
+	eventually(t, "the hosts ran both versions", func() bool { return f.Status(t.Context()).isMixed() })
+	if shapes, names, err := f.Tables(t.Context(), time.Minute); err != nil || shapes["t"] != "STRING -> [count: Int]" || !slices.Equal(names, []string{"a", "t"}) {
+		t.Errorf("it has told %v, %v and %v", shapes, names, err)
 	}
 }

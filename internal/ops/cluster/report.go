@@ -18,11 +18,10 @@ func (f *Folder) AnyReport(ctx context.Context) (report *admin.Report, err error
 	return report, err
 }
 
-// Migrations names the migrations that have rewritten the data of the hosts which answer. It gives nil if that is not known.
-// If the hosts differ in them, the error is Unfinished.
-func (f *Folder) Migrations(ctx context.Context) (names []string, err error) {
+// reportsByDesign waits until some host runs steps, and gives a report of each version that runs.
+func (f *Folder) reportsByDesign(ctx context.Context) (map[string]*admin.Report, error) {
 	byDesign := map[string]*admin.Report{}
-	_, err = f.await(ctx, func(s *Status) (bool, error) {
+	_, err := f.await(ctx, func(s *Status) (bool, error) {
 		for _, report := range s.reports {
 			if report != nil {
 				byDesign[report.Design] = report
@@ -30,6 +29,13 @@ func (f *Folder) Migrations(ctx context.Context) (names []string, err error) {
 		}
 		return len(byDesign) > 0, nil
 	})
+	return byDesign, err
+}
+
+// Migrations names the migrations that have rewritten the data of the hosts which answer. It gives nil if that is not known.
+// If the hosts differ in them, the error is Unfinished.
+func (f *Folder) Migrations(ctx context.Context) (names []string, err error) {
+	byDesign, err := f.reportsByDesign(ctx)
 	for _, report := range byDesign {
 		has, err := f.admin.Versions(ctx, report.Host)
 		own := has.Migrations
