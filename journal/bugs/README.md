@@ -70,7 +70,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [The consent to a copy outlives its start](the-consent-to-a-copy-outlives-its-start.md)
 - [A consent is spent before the referee answers](a-consent-is-spent-before-the-referee-answers.md)
 - [Only some folders know the shape of left-over rows](a-tables-shape-is-known-to-one-folder.md)
-- [A restore that outlives the secret exits with 2](a-restore-that-outlives-the-secret-exits-with-2.md)
 - [A lost follower fills a small disk for 20 seconds](a-lost-follower-fills-a-small-disk-for-20-seconds.md)
 
 ## Limits that no fix can remove
@@ -87,6 +86,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [A stall of under `--timeout` doubles a write that has already waited](a-short-stall-of-the-proxy-doubles-a-write.md)
 - [redis-py's resend runs again if the pipeline's first write came by itself](a-lone-first-write-hides-a-resend.md)
 - [A proxy that has changed clusters doubles writes when it is killed](a-proxy-that-changed-clusters-loses-its-record.md)
+- [A restore that outlived the secret exited with 2](a-restore-that-outlives-the-secret-exits-with-2.md)
 - [A backup that spanned an upgrade described the old design](a-backup-that-spans-an-upgrade-describes-the-old-design.md)
 - [The audit's power cut took bytes that had been flushed](a-mock-power-cut-takes-flushed-copies.md)
 - [A reversal during a restore left alarms in a design that lacks their op](a-reversal-during-a-restore-strands-its-alarms.md)

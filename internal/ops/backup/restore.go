@@ -41,10 +41,21 @@ type restorer struct {
 	run string
 	// migrations are those of the cluster as the restore began.
 	migrations []string
+	// hasClaimed says that some group may have a claim or keys from this command.
+	hasClaimed bool
 }
 
+// unfinishedError makes any failure a kind of ErrUnavailable.
+type unfinishedError struct{ cause error }
+
+func (e unfinishedError) Error() string {
+	return fmt.Sprintf("the restore has begun, and may be incomplete: %v", e.cause)
+}
+
+func (e unfinishedError) Unwrap() []error { return []error{e.cause, ErrUnavailable} }
+
 // Restore loads a file into an empty cluster, or goes on with an earlier restore of that file.
-// No group serves until all have been loaded.
+// No group serves until all have been loaded. Any error that may leave the cluster changed is a kind of ErrUnavailable.
 func Restore(ctx context.Context, name string, o Options) (Result, error) {
 	m := &meter{say: o.Progress}
 	file, err := open(ctx, name, m)
@@ -64,20 +75,40 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 	} else if err := r.requireFit(o); err != nil {
 		return result, err
 	}
-	for try := range maxOvertakings {
-		if err := r.restore(ctx); err == nil && r.messageCount > 0 {
-			atRest, err := r.awaitRest(ctx)
-			result.Unsettled = !atRest
-			return result, err
-		} else if !errors.Is(err, errOvertaken) {
-			return result, err
+	if err = r.untilRestored(ctx); err == nil && r.messageCount > 0 {
+		var atRest bool
+		atRest, err = r.awaitRest(ctx)
+		result.Unsettled = !atRest
+	}
+	if err != nil && r.hasClaimed && !errors.Is(err, ErrUnavailable) {
+		err = unfinishedError{err}
+	}
+	return result, err
+}
+
+// untilRestored makes another attempt after one that was overtaken, or that has outlived the cluster's secret.
+func (r *restorer) untilRestored(ctx context.Context) error {
+	cluster := r.groups[0].Cluster
+	for try := 0; try < maxOvertakings; {
+		password := cluster.RestorePassword()
+		err := r.restore(ctx)
+		if _, rejected := errors.AsType[rejection](err); rejected {
+			_, _ = r.groups[0].Migrations(ctx) // any question at the admin ports fetches a later secret
+			if cluster.RestorePassword() != password {
+				closeAll(r.groups)
+				continue
+			}
+		}
+		if !errors.Is(err, errOvertaken) {
+			return err
 		}
 		// Restores of different files that overtake each other must fall out of step.
 		if err := machine.Sleep(ctx, mathrand.N(retryPause<<try)); err != nil {
-			return result, err
+			return err
 		}
+		try++
 	}
-	return result, fmt.Errorf("%w: %w", errOvertaken, ErrUnavailable)
+	return fmt.Errorf("%w: %w", errOvertaken, ErrUnavailable)
 }
 
 // restore makes one attempt. An empty group takes any new claim, so of two restores at once each may get some groups.
@@ -95,6 +126,7 @@ func (r *restorer) restore(ctx context.Context) error {
 			return err
 		}
 	}
+	r.hasClaimed = true
 	loaded, err := r.claim(ctx)
 	if err != nil {
 		return err
@@ -191,17 +223,19 @@ func (r *restorer) chooseRun(ctx context.Context, states []state) (done bool, er
 
 // withdraw lets the groups serve again that were claimed for the file in vain. While keys are being loaded, none may serve.
 func (r *restorer) withdraw(ctx context.Context, states []state) error {
-	if slices.ContainsFunc(states, func(s state) bool { return s.loading && s.keys > 0 }) {
-		return nil
-	}
-	return each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
+	isLoading := slices.ContainsFunc(states, func(s state) bool { return s.loading && s.keys > 0 })
+	err := each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
 		s := states[g.id]
-		if !s.loading || !r.isOfFile(s) {
+		if isLoading || !s.loading || !r.isOfFile(s) {
 			return nil
 		}
 		_, err := g.ask(ctx, declare.CancelCommand, s.run)
 		return err
 	})
+	if err == nil && !slices.ContainsFunc(states, func(s state) bool { return s.keys > 0 && r.isOfFile(s) }) {
+		r.hasClaimed = false // any claim that is left will pass to the restore that is loading
+	}
+	return err
 }
 
 // unlessOvertaken gives errOvertaken in place of a rejection, if a group no longer has the run.

@@ -30,8 +30,8 @@ type fakeGroup struct {
 	loaded  int
 	waits   int // how many claims it will refuse as not enabled
 	routes  func() string
-	// refusal, if set, is its reply to each load.
-	refusal string
+	// refusals has its reply to some commands.
+	refusals map[string]string
 	// turn, if set, is called before a request, and its result after it.
 	turn func(words []string) (done func())
 }
@@ -63,8 +63,8 @@ func (g *fakeGroup) answer(words []string) []byte {
 	case command == declare.ClaimCommand && g.waits > 0:
 		g.waits--
 		return []byte("-ERR command is not enabled: not every replica knows it\r\n")
-	case command == declare.LoadCommand && g.refusal != "":
-		return []byte("-" + g.refusal + "\r\n")
+	case g.refusals[command] != "":
+		return []byte("-" + g.refusals[command] + "\r\n")
 	case words[1] != g.run && (command != declare.ClaimCommand || len(g.data) > 0):
 		return []byte("-ERR the group is not being loaded by this restore\r\n")
 	case words[1] != g.run:
