@@ -67,13 +67,10 @@ func (f *Folder) mayHaveRuns(ctx context.Context, running *version, op string) (
 	} else if f.Local() {
 		return false, nil
 	}
-	seen := map[string]bool{}
-	for _, hash := range own {
-		seen[hash] = f.versions().Has(hash)
-	}
+	seen := f.wholeVersions()
 	var unknown error
 	for _, name := range f.machinesOf(f.HostIDs()) {
-		found, err := f.hasPackedOn(ctx, name, op, seen)
+		found, err := anyVersionIn(mirror.FilesAt(ctx, f.admin, f.HostsOf(name)), seen, func(dir string) bool { return hasPackedIn(dir, op) })
 		if found {
 			return true, nil
 		} else if err != nil && unknown == nil {
@@ -84,14 +81,23 @@ func (f *Folder) mayHaveRuns(ctx context.Context, running *version, op string) (
 	return false, unknown
 }
 
-// hasPackedOn is hasPacked for the versions of a machine, but for those that have been seen whole. It adds to them.
-func (f *Folder) hasPackedOn(ctx context.Context, machine, op string, seen map[string]bool) (bool, error) {
+// wholeVersions gives those that the folder has all of.
+func (f *Folder) wholeVersions() map[string]bool {
+	whole := map[string]bool{}
+	for _, hash := range f.versions().WithSources() {
+		whole[hash] = f.versions().Has(hash)
+	}
+	return whole
+}
+
+// anyVersionIn reports whether something holds of the sources of some version in a machine's files.
+// It passes over those that have been seen whole, and adds to them.
+func anyVersionIn(files fs.FS, seen map[string]bool, holds func(dir string) bool) (bool, error) {
 	scratch, err := os.MkdirTemp("", "instep-designs-")
 	if err != nil {
 		return false, err
 	}
 	defer func() { _ = os.RemoveAll(scratch) }()
-	files := mirror.FilesAt(ctx, f.admin, f.HostsOf(machine))
 	there := new(deploy.Cluster) // its paths are relative
 	stored, err := fs.ReadDir(files, filepath.Dir(there.VersionDir("any")))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -110,7 +116,7 @@ func (f *Folder) hasPackedOn(ctx context.Context, machine, op string, seen map[s
 		dir := filepath.Join(scratch, strconv.Itoa(i))
 		if err := errors.Join(err, os.Mkdir(dir, 0o700), writeFiles(dir, design)); err != nil {
 			return false, err
-		} else if hasPackedIn(dir, op) {
+		} else if holds(dir) {
 			return true, nil
 		}
 		seen[hash] = noBinary == nil

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +13,7 @@ import (
 	"slices"
 
 	"instep/internal/compile/build"
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/front/diag"
 	"instep/internal/model/project"
@@ -21,22 +24,61 @@ import (
 
 // shapesFile has the shapes of tables that a design lacks. In a cluster's folder, they are those of restored rows.
 // Among a version's sources they are those of earlier versions, which a machine that joins later does not get.
-const shapesFile = "tables.json"
+const shapesFile = deploy.ShapesFile
 
 // keepLayouts refuses a version that would read the stored rows of a table in another shape.
-func (f *Folder) keepLayouts(source, target *version) error {
+func (f *Folder) keepLayouts(ctx context.Context, source, target *version) error {
 	after, err := build.Layouts(build.Options{Project: target.Project, Lib: target.Lib})
 	if err != nil || len(after) == 0 {
 		return err
 	}
+	fit := func(before map[string]string) error {
+		for _, name := range slices.Sorted(maps.Keys(after)) {
+			if old, isOld := before[name]; isOld && old != after[name].Text {
+				return diag.Errorf(after[name].Pos, "nothing was changed: the cluster's table %q has the shape %s, and this would read it as %s", name, old, after[name].Text).
+					Notef(diag.Pos{}, "give the new shape a table of its own, and read the old table where that has no row")
+			}
+		}
+		return nil
+	}
 	before, err := f.shapesUnder(source)
-	for _, name := range slices.Sorted(maps.Keys(after)) {
-		if old, isOld := before[name]; isOld && old != after[name].Text {
-			return diag.Errorf(after[name].Pos, "nothing was changed: the cluster's table %q has the shape %s, and this would read it as %s", name, old, after[name].Text).
-				Notef(diag.Pos{}, "give the new shape a table of its own, and read the old table where that has no row")
+	if err := cmp.Or(fit(before), err); err != nil || f.Local() || source.Project.Tables == "" {
+		return err
+	}
+	// A name that is new to this folder may be known to another.
+	for name := range before {
+		delete(after, name)
+	}
+	if len(after) == 0 {
+		return nil
+	}
+	return f.fitShapesOfMachines(ctx, fit)
+}
+
+// fitShapesOfMachines shows fit the shapes that each running machine has restored or has in its versions, and gives the first refusal.
+func (f *Folder) fitShapesOfMachines(ctx context.Context, fit func(map[string]string) error) error {
+	s, seen := f.Status(ctx), f.wholeVersions()
+	for _, host := range f.OnePerMachine(slices.DeleteFunc(f.HostIDs(), func(host int) bool { return s.reports[host] == nil })) {
+		files := mirror.FilesAt(ctx, f.admin, []int{host})
+		restored := map[string]string{}
+		err := readShapesIn(files, restored)
+		refusal := fit(restored)
+		if err == nil && refusal == nil {
+			_, err = anyVersionIn(files, seen, func(dir string) bool {
+				shapes := map[string]string{}
+				addStoredShapes(dir, shapes)
+				refusal = fit(shapes)
+				return refusal != nil
+			})
+		}
+		if refusal != nil {
+			return refusal
+		} else if err != nil {
+			return &Unfinished{fmt.Sprintf("Nothing was changed: the design adds a table, and %s did not tell which tables the cluster has had: %v\n"+
+				"Run instep upgrade again.", f.Hosts[host].Machine, err)}
 		}
 	}
-	return err
+	return ctx.Err()
 }
 
 // shapesUnder gives the shape of each table of which the cluster may have rows while it runs a version.
@@ -46,11 +88,18 @@ func (f *Folder) shapesUnder(running *version) (map[string]string, error) {
 		return shapes, err
 	}
 	for _, hash := range f.versions().WithSources() {
-		if p, err := project.Open(f.VersionDesign(hash)); err == nil && hash != running.hash() {
-			_ = addShapes(p, nil, shapes) // one that cannot be read was not stored whole, and so has never run
+		if hash != running.hash() {
+			addStoredShapes(f.VersionDesign(hash), shapes)
 		}
 	}
 	return shapes, addShapes(running.Project, running.Lib, shapes)
+}
+
+// addStoredShapes is addShapes for a version's sources. One that cannot be read was not stored whole, and so has never run.
+func addStoredShapes(dir string, shapes map[string]string) {
+	if p, err := project.Open(dir); err == nil {
+		_ = addShapes(p, nil, shapes)
+	}
 }
 
 // TablesOf gives the shapes and the names of the tables that some designs have. A cluster's copy of one also knows the shapes
@@ -92,16 +141,20 @@ func addShapes(p *project.Project, lib []string, shapes map[string]string) error
 
 // readShapes adds those of a folder's file, if it has one.
 func readShapes(dir string, shapes map[string]string) error {
-	name := filepath.Join(dir, shapesFile)
-	text, err := os.ReadFile(name)
+	if err := readShapesIn(os.DirFS(filepath.Clean(dir)), shapes); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(dir, shapesFile), err)
+	}
+	return nil
+}
+
+func readShapesIn(files fs.FS, shapes map[string]string) error {
+	text, err := fs.ReadFile(files, shapesFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
-	} else if err := json.Unmarshal(text, &shapes); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
 	}
-	return nil
+	return json.Unmarshal(text, &shapes)
 }
 
 func (f *Folder) noteShapes(shapes map[string]string) error {

@@ -369,7 +369,7 @@ func (f *Folder) requireFit(ctx context.Context, source, target *version, stop b
 
 // keepMeaning refuses a change after which stored data or logged entries would mean something else, checked or not.
 func (f *Folder) keepMeaning(ctx context.Context, source, target *version, stop bool) error {
-	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(source, target), keepFixLevel(source, target))
+	err := cmp.Or(f.requirePlaces(source, target), f.keepLayouts(ctx, source, target), keepFixLevel(source, target))
 	if from, _ := f.versions().UnderWay(); err == nil && from == "" { // one that an earlier release began must have a way out
 		err = cmp.Or(requireNewNames(source, target), f.keepPacking(ctx, source, target, stop))
 	}

@@ -28,6 +28,7 @@ import (
 //	receipt/3     its receipt
 //	copies/       as in the cluster's folder
 //	bin/, design/ the same, for a machine that joins
+//	tables.json   the same, for an upgrade from another folder
 
 // FilesPath is where FilesHandler is served. Requests are POSTs, so that the clients' password does not open it.
 const FilesPath = "/v1/log/files"
@@ -74,7 +75,7 @@ func (l localFiles) Open(name string) (fs.File, error) {
 	isHost := err == nil && host >= 0 && host < len(c.Hosts)
 	switch {
 	case !fs.ValidPath(name):
-	case top == copiesFolder || slices.Contains(deploy.ProgramFolders, top):
+	case top == copiesFolder || name == deploy.ShapesFile || slices.Contains(deploy.ProgramFolders, top):
 		return os.DirFS(c.Dir).Open(name)
 	case top == "data" && slices.Contains(l.unwitnessed, host):
 		return os.DirFS(c.DataDir(host)).Open(path.Clean(file))

@@ -5,6 +5,9 @@ import "path/filepath"
 // ProgramFolders is what a machine needs of a cluster's folder, beside the cluster file.
 var ProgramFolders = []string{"bin", "design"}
 
+// ShapesFile, in a cluster's folder, has the shapes of the left-over rows that were restored from there.
+const ShapesFile = "tables.json"
+
 // VersionDir holds what the folder keeps of one version of its design, which the schema's hash names.
 func (c *Cluster) VersionDir(hash string) string {
 	return filepath.Join(c.Dir, "bin", "versions", filepath.Base(hash))
