@@ -52,20 +52,18 @@ func TestABackupDuringAnUpgradeHasTheTablesOfBothVersions(t *testing.T) {
 	o.Build.Project = tipMachine(t, `"later", "tip"`, "count")
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	rounds := 0
-	o.Build.Progress = func(format string, _ ...any) {
-		if !strings.Contains(format, "restarting") {
-			return
-		} else if rounds++; rounds == 2 {
+	o.Build.Progress = func(format string, _ ...any) { // a round is repeated if a peer is slow, so they cannot be counted
+		if strings.Contains(format, "restarting") && f.Status(t.Context()).isMixed() {
 			interrupt()
 		}
 	}
-	_, err := Upgrade(ctx, UpgradeOptions{Options: o})
-	if rounds < 2 {
+	if _, err := Upgrade(ctx, UpgradeOptions{Options: o}); ctx.Err() == nil {
 		t.Fatalf("the upgrade had no second round, and gave %v", err)
 	}
-	eventually(t, "the hosts ran both versions", func() bool { return f.Status(t.Context()).isMixed() })
-	if shapes, names, err := f.Tables(t.Context(), time.Minute); err != nil || shapes["t"] != "STRING -> [count: Int]" || !slices.Equal(names, []string{"a", "t"}) {
-		t.Errorf("it has told %v, %v and %v", shapes, names, err)
-	}
+	eventually(t, "the tables of both versions were told", func() bool { // a slow host is left out
+		shapes, names, err := f.Tables(t.Context(), time.Minute)
+		succeed(t, err)
+		return shapes["t"] == "STRING -> [count: Int]" && slices.Equal(names, []string{"a", "t"})
+	})
+	eventually(t, "the hosts still ran both versions", func() bool { return f.Status(t.Context()).isMixed() })
 }

@@ -23,7 +23,12 @@ func TestEveryFolderKnowsTheShapesThatARunningMachineHas(t *testing.T) {
 		requireRefusal(t, f.folders[0].keepLayouts(t.Context(), running, next), "would read it as")
 		f.stop(2)
 		t.Log("after", cause)
-		requireRefusal(t, f.keepLayouts(t.Context(), running, next), "would read it as")
+		var refusal error
+		eventually(t, "another folder refused", func() bool { // a slow host is not asked
+			refusal = f.keepLayouts(t.Context(), running, next)
+			return refusal != nil
+		})
+		requireRefusal(t, refusal, "would read it as")
 		succeed(t, f.keepLayouts(t.Context(), running, reversed))
 	}
 }
