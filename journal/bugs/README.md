@@ -5,6 +5,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 ## Open, wholly or in part
 
 - [A kill during recovery is called damage](a-kill-during-recovery-is-called-damage.md)
+- [A replay went back to an old copy, and called a message unsent](replay-goes-back-to-an-old-copy.md)
 - [A rolling restart failed node-redis's writes](restart-fails-node-redis-writes.md)
 - [ioredis waits for a paused leader](ioredis-waits-for-a-paused-leader.md)
 - [A host's fault soon after its checker's gave a gap](a-fault-after-its-checkers-gives-a-gap.md)
@@ -68,7 +69,6 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 - [Two libraries sent a long chain of transfers again](a-long-chain-of-transfers-is-resent.md)
 - [A paused copy and its check wait for each other](a-paused-copy-and-its-check-wait-for-each-other.md)
 - [The consent to a copy outlives its start](the-consent-to-a-copy-outlives-its-start.md)
-- [A consent is spent before the referee answers](a-consent-is-spent-before-the-referee-answers.md)
 - [Only some folders know the shape of left-over rows](a-tables-shape-is-known-to-one-folder.md)
 - [A lost follower fills a small disk for 20 seconds](a-lost-follower-fills-a-small-disk-for-20-seconds.md)
 
@@ -672,7 +672,6 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [A long pause under load left a gap](paused-node-leaves-a-gap.md)
 - [Two clean reboots excused every broken invariant for good](reboots-excuse-broken-invariant.md)
 - [Replacing a running machine could leave a gap](replacing-a-running-machine-leaves-a-gap.md)
-- [A replay went back to an old copy, and called a message unsent](replay-goes-back-to-an-old-copy.md)
 - [A replay went back to old forks, and failed a right run](replay-goes-back-to-old-forks.md)
 - [With two invariants, the verdict named a later event than the first bad one](second-invariant-hides-the-first-bad-event.md)
 - [`status` showed the checker decades behind](status-shows-the-checker-decades-behind.md)
