@@ -106,9 +106,12 @@ func TestAPlainResizeEndsTheSecretWhenTheRepairerIsLost(t *testing.T) {
 	}
 	f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGCONT)
 	f.awaitWhole()
-	f.requireSaid(f.instep("resize").ends(0), "No longer in the cluster: m3")
+	// The lock does not keep it from renewing the secret, which only the resize is to do.
+	f.eventually("m4's supervisor has gone", func() bool { return !f.signal("m4", machine.SupervisorLock("m4"), syscall.SIGKILL) })
+	resize := f.instep("resize").ends(0)
+	f.requireSaid(resize, "No longer in the cluster: m3")
 	if c := f.open("m2"); !c.WasRemoved("m3") || c.AcceptsDeparted() {
-		t.Error("m3 is still in the cluster, or its secret works")
+		t.Errorf("m3 is still in the cluster, or its secret works, after:\n%s", resize)
 	}
 }
 

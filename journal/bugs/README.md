@@ -4,6 +4,7 @@ Each entry says who found a bug, how it showed, what caused it, how it was fixed
 
 ## Open, wholly or in part
 
+- [A resize and a repair renew the secret at once](a-resize-and-a-repair-renew-the-secret-at-once.md)
 - [A kill during recovery is called damage](a-kill-during-recovery-is-called-damage.md)
 - [A replay went back to an old copy, and called a message unsent](replay-goes-back-to-an-old-copy.md)
 - [A rolling restart failed node-redis's writes](restart-fails-node-redis-writes.md)
