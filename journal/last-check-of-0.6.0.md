@@ -5,7 +5,7 @@ All of this ran on one machine of 32 cores, which other tests kept busy.
 ## A record against the promises
 
 An independent tester (a model) ran its own load and checker on the product code of `14521af6`: 24 runs, with 2,691,659 answered requests and 545 faults. It found no lost data and no wrong answer.
-Two fixes came later: [one of the proxy](bugs/a-long-chain-of-transfers-is-resent.md), and [one of paused copies](bugs/a-paused-copy-and-its-check-wait-for-each-other.md). Those have been read by others, but not tried by a tester.
+Two fixes came later: [one of the proxy](bugs/a-long-chain-of-transfers-is-resent.md), and [one of paused copies](bugs/a-paused-copy-and-its-check-wait-for-each-other.md). The next record has them.
 
 - **Faults:** kills, pauses, cuts, wiped and old disks, power cuts, full memory, a killed or paused proxy, resizes, replacements and a repair.
 - **Not judged:** wrong clocks, the times of failovers, isolation between clients, `trust`, upgrades, rotation, TLS, and most client libraries.
@@ -15,6 +15,7 @@ Two fixes came later: [one of the proxy](bugs/a-long-chain-of-transfers-is-resen
 Another independent tester (a model) repeated that on `d59733c8`, which has those two fixes: 17 runs, with 2,388,702 answered requests and 746 faults, 29 of them wrong clocks. It found no lost data and no wrong answer, and [one error that comes too early](bugs/a-handover-leaves-open-transfers-unknown.md).
 Only two runs had checking on: one had a gap, and in the other `verify` ran out of time. An 18th, with `replace`, stalled after a mistake of the harness, and has no verdict. Operators' work, TLS and stock libraries were not judged there.
 Two other testers of that commit took the libraries and the operators' tools, and found ten bugs, seven of which give wrong answers.
+About ten fixes came after that, of the proxy, backups, upgrades, consents and `verify`. Another tester tried each but the last, a change of one error's kind. No record was checked after them.
 
 ## The cases of earlier testers
 
@@ -52,7 +53,7 @@ Independent testers (models) saw each of these once or a few times. Nobody has t
 - Direct transfers got `outcome unknown` with no recent fault, 6 times in 4 runs. Five came during a resize or a rolling restart, and are probably [a handover's](bugs/a-handover-leaves-open-transfers-unknown.md).
 - After a leader was paused, its successor led in about 0.25 s, but the proxy mostly served again only after 0.7 to 1.35 s.
 - With values of 200 KB and no fault, go-redis's `FullDuplex` had 60 of 7,149 calls refused by the proxy.
-- A `restore` that a reversal to 0.5.0 had overtaken exited with 2 and `wrong number of arguments`, where the manual says 3. It worked when it was run again.
+- A `restore` that a reversal to 0.5.0 had overtaken exited with 2 and `wrong number of arguments`, where the manual says 3. It worked when it was run again. Such a failure after the claim [now gives 3](bugs/a-restore-that-outlives-the-secret-exits-with-2.md).
 - One plan's copies, used again on emptied machines with `--found`, gave no serving group. A new plan did.
 - A change by `plan` leaves no word of its version, so a disk from before it kept the old one.
 - Under `Try`, a plain part of `||` that uses a table which an earlier macro has grown is three to four times slower since [its fix](bugs/try-misses-a-plain-part-behind-a-macro.md).

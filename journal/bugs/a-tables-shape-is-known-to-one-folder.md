@@ -2,7 +2,7 @@
 
 **Open.** It gives wrong answers. Both ways that the tester showed are fixed, and others are left.
 
-**Found by** an independent tester (a model) of the operators' tools, on real clusters of three machines. The fixer of [the races between a restore and an upgrade](a-reversal-during-a-restore-strands-its-alarms.md) met it too.
+**Found by** an independent tester (a model) of the operators' tools, on real clusters of three machines. It also came up in the fix of [the races between a restore and an upgrade](a-reversal-during-a-restore-strands-its-alarms.md).
 
 **How it showed.** A design gains a table, the change is reversed, and a later design has that table with a renamed field. A checked upgrade to it exits with 0, and a debt of 5,010 reads as 11. There are two ways.
 

@@ -46,7 +46,7 @@ func (f *Folder) renewSecret(ctx context.Context, hosts []int, excused []string)
 		if err := cmp.Or(f.TryFollowMoves(ctx), f.refuseNewHost(known)); err != nil {
 			return err
 		} else if err := f.edit(func(c *deploy.Cluster) error { return c.TakeSecret(secret, stage) }); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrUnconfirmed, err) // as when a host has a rival's secret
 		}
 		failed := admin.Each(hosts, func(host int) error { return f.admin.ChangeSecret(ctx, host, secret, stage) })
 		maps.Copy(failed, silent)

@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/selftest/known"
 )
 
 // withReplacedSpare gives three machines that still take the secret of a fourth.
@@ -50,4 +53,32 @@ func TestAFolderThatAloneHasEndedASecretDoesNotRotate(t *testing.T) {
 	if err := f.RotatePassword(t.Context(), "second"); !errors.Is(err, ErrUnconfirmed) || f.file(0).Password != "first" {
 		t.Errorf("the replaced machine can fetch the new password: %v", err)
 	}
+}
+
+// renewAfterARival ends a command whose folder was opened before another renewed the secret, with a higher one.
+func renewAfterARival(t *testing.T) (warning string, _ error) {
+	t.Parallel()
+	f := withReplacedSpare(t)
+	late := must(Open(f.Dir))
+	highest := fmt.Sprint(f.Departures(), ".~")
+	succeed(t, f.edit(func(c *deploy.Cluster) error { return c.TakeSecret(highest, deploy.AcceptSecret) }))
+	f.takeStages(deploy.OnlySecret, deploy.OnlySecret)
+	if f.file(0).AcceptsDeparted() {
+		t.Fatal("the rival has not ended the secret")
+	}
+	return late.endDeparted(t.Context(), []int{0, 1, 2}, nil)
+}
+
+func TestARivalRenewalFailsNoCommandThatHasDoneItsWork(t *testing.T) {
+	if _, err := renewAfterARival(t); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARivalRenewalGivesNoWarning(t *testing.T) {
+	var wrong error
+	if warning, _ := renewAfterARival(t); strings.Contains(warning, "still works") {
+		wrong = errors.New(warning)
+	}
+	known.Issue(t, "a-resize-and-a-repair-renew-the-secret-at-once", wrong)
 }
