@@ -58,7 +58,9 @@ func (d deed) keys() []string {
 	case "MGET":
 		return d.args[1:]
 	case "TRANSFER":
-		return d.args[1:3]
+		if !strings.HasPrefix(d.reply, noFunds) { // which the payer alone decides
+			return d.args[1:3]
+		}
 	}
 	return d.args[1:2]
 }

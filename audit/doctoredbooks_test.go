@@ -63,3 +63,20 @@ func TestDoctoredProxyRecord(t *testing.T) {
 	r.ops[0].settled = true
 	wantOnly(t, r, linearizable)
 }
+
+// A payer expires while its transfer is under way. A refused transfer to that payer has not looked at it, and a read has.
+func TestARefusalShowsNothingOfItsPayee(t *testing.T) {
+	const book = "1 SET a 5 PX 1500 -> +OK; 2 FCALL transfer 1 a i 9 c 3 -> ; 3 FCALL transfer 1 c j 9 a 1 -> -NOFUNDS no; 3 GET c -> $3"
+	clockOf := func(o op) interval { return interval{o.call.Milliseconds(), min(never, o.done.Milliseconds())} }
+	for text, isLegal := range map[string]bool{
+		book: true,
+		strings.Replace(book, "FCALL transfer 1 c j 9 a 1 -> -NOFUNDS no", "GET c -> _", 1): true,
+		strings.Replace(book, "; 3 GET c", "; 3 GET a -> _; 3 GET c -> _; 3 GET c", 1):      false,
+		book + "; 3 GET a -> $2": false,
+		strings.Replace(book, "; 3 FCALL", "; 3 GET c -> $3; 3 FCALL", 1): false,
+	} {
+		if found := judgeBook(script(text).ops, clockOf); (found == nil) != isLegal {
+			t.Errorf("%s should be legal: %v; but has %v", text, isLegal, found)
+		}
+	}
+}

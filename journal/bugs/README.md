@@ -89,6 +89,7 @@ A script sorted the bugs from before 0.5.0 by their tests, their commits and the
 - [A proxy that has changed clusters doubles writes when it is killed](a-proxy-that-changed-clusters-loses-its-record.md)
 - [A restore that outlived the secret exited with 2](a-restore-that-outlives-the-secret-exits-with-2.md)
 - [A backup that spanned an upgrade described the old design](a-backup-that-spans-an-upgrade-describes-the-old-design.md)
+- [The audit's model let a refused transfer look at its payee](the-audits-model-expires-a-refused-payee.md)
 - [The audit's power cut took bytes that had been flushed](a-mock-power-cut-takes-flushed-copies.md)
 - [A reversal during a restore left alarms in a design that lacks their op](a-reversal-during-a-restore-strands-its-alarms.md)
 - [A test ran `trust` beside a host that was still starting](a-test-trusts-beside-a-starting-host.md)
