@@ -29,6 +29,7 @@ func TestManyCommandsOfTheLastReleaseAreNotTakenForItsFixes(t *testing.T) {
 	released, overlapping, apart := withEight(releasedStore(t, "0.5.0"), ""), withEight(today(), ""), withEight(today(), "9")
 	f := &Folder{}
 	f.Cluster = &deploy.Cluster{Ports: 8, Dir: t.TempDir()}
+	f.Hosts = []deploy.Host{{}} // on this machine
 	const hint = `set FixEdition = "9"`
 	requireRefusal(t, f.keepMeaning(t.Context(), released, overlapping, false), hint)
 	requireRefusal(t, f.keepMeaning(t.Context(), apart, overlapping, false), hint)
