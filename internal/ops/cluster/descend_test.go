@@ -196,8 +196,7 @@ func TestAReadOfTheTimeLeavesTheWayBackOpen(t *testing.T) {
 func TestAChangeMayNotHaveTheNameOfAnOldOp(t *testing.T) {
 	t.Parallel()
 	compiled := func(design *project.Project) *version { return versionOf(t, design) }
-	f := &Folder{}
-	f.Cluster = &deploy.Cluster{Ports: 8, Dir: t.TempDir()}
+	f := folderWithoutVersions(t)
 	old := compiled(tipMachine(t, "", ""))
 	for _, name := range []string{`"pay"`, `"credit"`} {
 		next := compiled(tipMachine(t, name, "count"))

@@ -5,7 +5,6 @@ import (
 
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
-	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
 	"instep/runtime/schema"
 )
@@ -27,9 +26,7 @@ func TestManyCommandsOfTheLastReleaseAreNotTakenForItsFixes(t *testing.T) {
 		return dir
 	}
 	released, overlapping, apart := withEight(releasedStore(t, "0.5.0"), ""), withEight(today(), ""), withEight(today(), "9")
-	f := &Folder{}
-	f.Cluster = &deploy.Cluster{Ports: 8, Dir: t.TempDir()}
-	f.Hosts = []deploy.Host{{}} // on this machine
+	f := folderWithoutVersions(t)
 	const hint = `set FixEdition = "9"`
 	requireRefusal(t, f.keepMeaning(t.Context(), released, overlapping, false), hint)
 	requireRefusal(t, f.keepMeaning(t.Context(), apart, overlapping, false), hint)
