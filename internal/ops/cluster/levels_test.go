@@ -7,7 +7,6 @@ import (
 
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
-	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
 )
 
@@ -24,9 +23,8 @@ func TestAChangeKeepsTheCommandsThatItsLevelLeavesOn(t *testing.T) {
 	added := compiled(addedStore(t, "Ok"), "32")
 	stock := compiled(must(project.Open(storeDesign)), "32")
 
-	// The cluster has no hosts, so only the designs are compared.
-	f := &Folder{}
-	f.Cluster = &deploy.Cluster{Ports: 8}
+	// The cluster has no nodes, so only the designs are compared.
+	f := folderWithoutVersions(t)
 	fit := func(source, target *version) error { return f.requireFit(t.Context(), source, target, false) }
 	if err := fit(earlier, stock); err == nil || !strings.Contains(err.Error(), `"save"`) {
 		t.Errorf("a higher level without the commands gave %v", err)
